@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -32,7 +34,7 @@ func (c *upCommand) Run(ctx context.Context, g *globals, logger *slog.Logger) (e
 	}
 	networkConfig := network.Config{Subnet: network.DefaultSubnet}
 	lab, err := testbed.Start(ctx, testbed.Config{
-		Directory: g.Directory, Size: size, Params: params, Network: networkConfig, Layout: c.Layout,
+		Directory: g.Directory, Size: size, Params: params, Network: networkConfig, Layout: cmp.Or(c.Layout, membership.LayoutLean),
 		Executable: g.Executable, EpochDuration: c.EpochDuration, TombstoneRetention: c.TombstoneRetention,
 		CacheBytes: (*int64)(c.CacheBytes), GatewayListen: c.Listen,
 		DiskCacheBytes: (*int64)(c.DiskCacheBytes),

@@ -25,7 +25,7 @@ type initCommand struct {
 	ShardCount     int      `name:"shards" default:"64" help:"Number of shards: 3f+1, from 4 to 256. It cannot be changed later."`
 	PartitionCount int      `name:"partitions" default:"256" help:"Number of partitions, from 1 to 4096. It cannot be changed later."`
 
-	Layout membership.StorageLayout `default:"full" enum:"full,lean" help:"Storage layout: full or lean. 'gimbal layout set' changes it later."`
+	Layout membership.StorageLayout `default:"lean" enum:"full,lean" help:"Storage layout: full or lean. 'gimbal layout set' changes it later."`
 }
 
 func (c *initCommand) Help() string {

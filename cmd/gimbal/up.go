@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster"
+	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/site"
 )
 
@@ -79,7 +81,7 @@ func (u *upCommand) prepareDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	spec.Layout = u.Layout
+	spec.Layout = cmp.Or(u.Layout, membership.LayoutLean)
 	return cluster.Create(directory, spec)
 }
 

@@ -28,7 +28,7 @@ type UpFlags struct {
 	ShardCount      *int `name:"shards" placeholder:"64" help:"Number of shards: 3f+1, from 4 to 256."`
 	PartitionCount  *int `name:"partitions" placeholder:"256" help:"Number of partitions, from 1 to 4096."`
 
-	Layout membership.StorageLayout `placeholder:"full" help:"Storage layout of a new cluster: full or lean. 'gimbal layout set' changes it later."`
+	Layout membership.StorageLayout `placeholder:"lean" help:"Storage layout of a new cluster: full or lean. 'gimbal layout set' changes it later."`
 
 	Listen             string            `default:"127.0.0.1:8080" help:"Address of the first gateway; the other gateways and the edges use the following ports. Port 0 picks free ports."`
 	EpochDuration      *time.Duration    `name:"epoch" placeholder:"1h" help:"Time between scheduled rotations; 0 disables them."`

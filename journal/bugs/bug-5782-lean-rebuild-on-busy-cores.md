@@ -1,6 +1,6 @@
 # Bug 5782: the start of a lean rebuild delays reads on busy cores
 
-- **Status:** open. It is what remains of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
+- **Status:** open, but only near saturation; see the last paragraph. It is what remains of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
 - **Cause.** Not isolated, but it needs the scenario's core limit, and ends within 8 s. Every node is a new owner at once, and connects to all others, so it is probably
   [bug 5622](bug-5622-rebuild-saturates-the-cores.md) for a single lost node.
 - **Test.** `TestLeanRebuildOfANodeKeepsTheLatency`, which has not been run at its scale of 0.25.
@@ -16,3 +16,7 @@ Each row is one run of `bench rebuild-node --scale 0.3 --duration 20s` with 1.8 
 | lean, no limit, 5786 | 44; 47 | 1.0, 1.2, 1.1 | 0 |
 
 **What failed.** The random delay before an epoch's first repair covers 1 MiB, although a decode fetches 4 MiB. With 4 MiB, seed 5785 had 80 failed reads in its first 8 s, on busier cores. It was not kept.
+
+**After the fixes** of [bug 5900](bug-5900-all-blobs-at-risk.md) and of the pacer, and with recycled buffers, no read failed in the 9 runs of the comparison. They were not measured apart. On 6 cores the ratio was 1.2 to 1.6.
+On 4 cores, 84 to 89% busy during the rebuild, it was 1.3 to 2.99, where `full` had 1.0 to 1.7 but restored a tenth as much. Probably every node runs at the pacer's minimum there, and in `full` only one.
+[The comparison](../design/lean-layout.md#the-default) has the figures.

@@ -50,6 +50,27 @@ A decode hashes its outputs, and its 22 inputs only after a mismatch. It checks 
 One standby node would fetch 22 times the lost node's data through one link. In the lean layout the controller first plans as if no standby node existed, and accepts that if it keeps the limits on
 failure domains and disk use. The existing vacancy then brings in a standby node, once no slot is being rebuilt. That copies the lost node's data once more, which adds 1 to the 22.
 
+## The default
+
+**New clusters are lean,** because that layout kept every "must hold" and the main job's p99. The layouts ran alternately with equal seeds from 5972 up, on `4477b78a` with Vanterra's corpus, for 20 to 40 s.
+Up to four labs shared a quiet 32-core machine, on disjoint cores. Steal time was at most 0.07% in `lean`, but up to 1.3% in the first and third rounds of `full`, which favours `lean`. No read failed or was wrong.
+
+| Scenario, scale | p99 in ms, `full` | `lean` | Worst ratio of a "must hold", `full` | `lean` |
+|---|---|---|---|---|
+| `launch`, 0.64 | 19.4, 20.1, 22.9 | 20.8, 20.3, 19.2 | 1.28, 1.52, 1.76 | 1.76, 1.82, 1.38 |
+| The same without controls | 19.9, 19.6, 19.9 | 18.8, 19.9, 19.6 | | |
+| `rebuild`, 0.3 | 114, 91, 113 | 74, 59, 73 | 2.76, **3.02**, 2.57 | 2.22, 1.89, 1.82 |
+| `rebuild-node`, 0.3 | 57, 46, 53 | 52, 59, 54 | 1.60, 1.21, 1.42 | 1.57, 1.22, 1.42 |
+| The same on 4 cores instead of 6 | 96, no result, 163, 86, 120, 66 | 142, 106, 245, 98, 127, 112 | 1.04 to 1.69 | 1.27 to 2.99 |
+| `churn`, 0.4 | 54 | 49 | 1.32 | 1.40 |
+| `slow`, 0.4 | 36 | 34 | 1.04 | 1.04 |
+| `downloads`, 0.4 | 26 | 29 | 1.36 | 1.69 |
+
+The main job's p99 in `lean` is 0.84 to 1.07 times that in `full`, seed by seed; that of its cold reads alone is 0.76 to 1.22 times. The zone's rebuild moved 2.7 bytes per restored byte under load, and took 63 and 62 s against 66 and 79;
+in the third round neither ended within the run. `outage` ran once, only in `lean`, at a scale of 0.3: it lost no blob and failed no read, with a p99 of 57 ms against 40. It misses the target of 1.5 bytes per restored byte, with 2.5.
+
+At a scale of 0.3 a node owns two shards of some partitions, so its rebuild moves 12 bytes per byte and not 22. No layout was compared at full scale. The lab's default stays `full`, so that its results remain comparable.
+
 ## Bytes
 
 These are counts, from one run each unless a range is given.
@@ -122,7 +143,7 @@ Each figure is one run of `gimbal-lab bench --scale 0.3` with Vanterra's corpus,
 A node of 45 owns two shards of some partitions, so one decode served both, and the ratio is below 22. A first version without the fixes to the claims, on a busier machine, took 5.66 in `rebuild`.
 Neither handover of `launch` finished in its 60 s, so the bytes of a rotation with slow sources are not measured. `churn`, `downloads`, `slow` and `outage` were not run in the lean layout.
 
-**`full` stays the default,** because `lean` broke the "must hold" of both rebuilds. The gateways refused reads as overloaded; in `rebuild`, most in the first 5 s of the new epoch.
+**`full` stayed the default at first,** because `lean` broke the "must hold" of both rebuilds. The gateways refused reads as overloaded; in `rebuild`, most in the first 5 s of the new epoch.
 
 A spread rebuild reads from every uplink, so uplinks are now paced during it. In one run of `rebuild-node` with only that change, at a machine load of 170, no read failed, but the p99 still rose
 from 56 to 308 ms. [Bug 5781](../bugs/bug-5781-lean-rebuild-delays-reads.md) has two further causes and their fixes, and [bug 5782](../bugs/bug-5782-lean-rebuild-on-busy-cores.md) what remains on busy cores.

@@ -28,7 +28,7 @@ func (c *localCluster) waitForLayout(t *testing.T, layout string) {
 
 func TestLayoutChangesWhileTheClusterServes(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--cache-bytes=0", "--layout=lean")...)
+	c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--cache-bytes=0")...)
 	gateway, blobs := c.getGateway(0), []testBlob{{seed: 1, size: 4 << 20}, {seed: 2, size: 4<<20 + 1}, {seed: 3, size: 9 << 20}}
 	for _, stored := range blobs {
 		gateway.putBlob(t, stored)
@@ -46,7 +46,7 @@ func TestLayoutChangesWhileTheClusterServes(t *testing.T) {
 
 func TestHealthCommandsCountPairsOfBothLayouts(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--cache-bytes=0")...)
+	c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--cache-bytes=0", "--layout=full")...)
 	gateway, blobs := c.getGateway(0), []testBlob{{seed: 1, size: 4<<20 + 1}, {seed: 2, size: 9 << 20}}
 	for _, stored := range blobs {
 		gateway.putBlob(t, stored)
