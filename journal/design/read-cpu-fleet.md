@@ -77,6 +77,24 @@ The single write moved a third of the node's work from the timer to the handler 
 - **A fallback counts as the periodic sample of the slivers.** Samples fell from 2.3% of the fetches to 0.2%.
 - **A response asks its socket once whether it is drained**, in place of four system calls and a timer that woke a thread. Writing a response fell from 81 to 66 µs in two profiles.
 
+## Result, and what stands in the way
+
+At `a01a88ad`, on 10 cores of the shared machine. The changes are mixed with those of others, which landed in between.
+
+| Run | Before | After |
+|---|---|---|
+| Without events, `--scale 0.02`, 48% hits; both builds at once, seeds 31 to 33: CPU ms per read | 0.95, 1.05, 0.95 | 0.91, 0.98, 0.96 |
+| Its copies, % | 87, 86, 94 | 90, 92, 90 |
+| Its p99, ms | 21.6, 21.4, 22.0 | 22.7, 21.2, 22.2 |
+| `fleet-routed --scale 0.05 --duration 20s --skip-control`, once each and on different seeds: copies, % | 68.5, with the single write | 90.4 |
+| Its CPU ms per read; p99 | 1.27; 24.6 | 0.78; 21.0 |
+
+**The last row is no fair comparison:** the handover moved 903 MB before and 118 MB after, presumably held back by the machine's other load. A pair of runs on a saturated machine was void, since both generators lagged; the new build's
+then failed 98% of its reads, and the old one's none. `aged-routed` was not run.
+
+So a calm cluster gains a few percent, and the gain under faults and jitter is shown in the model and by the share of copies. Twice the floor is out of reach by local changes: the profile is flat, and a third of it is wake-ups and allocation.
+The p99 of 19 to 22 ms is two copies on one link, and only a layout with smaller parts would lower it.
+
 ## Not built
 
 | Option | Reason |
