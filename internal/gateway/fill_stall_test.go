@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
 
@@ -92,5 +95,18 @@ func TestCutOffPeerLeavesTimeForASlowFetchFromTheNodes(t *testing.T) {
 			}
 		}
 		require.Positive(t, g.members[0].getMetric("failed_fills_total"))
+	})
+}
+
+// Bug 5921. The nodes' backlog defers a large fetch until 40% of the time to its deadline is left.
+func TestOwnerEndsADeferralBeforeTheDeadlineOfItsCaller(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		g.beforeFetch = func(ctx context.Context, request download.Request) error {
+			wait.Sleep(ctx, time.Until(request.Deadline)*6/10)
+			return ctx.Err()
+		}
+		g.members[0].requireRead(g.addRemoteBlob(4 * testStripeSize))
+		require.Zero(t, g.members[0].getMetric("failed_fills_total"))
+		require.Equal(t, 1, g.getCallCount())
 	})
 }

@@ -37,3 +37,28 @@ N matters in a lasting overload. On 2 cores, with five seeds on a quiet machine,
 
 `edge-faults` had a ratio of 3.1 while one gateway ran for 50 of every 500 ms, because it returned with each answer to a probe. It is now suspended if it is still silent when its hedge wins.
 That alone was worse in `TestEdgeSkipsAGatewayThatKeepsPausing`, with 74 slow reads against 56, of up to 460 ms: every probe included a pause, so the estimated round trip grew. A late probe is now repeated at once. Together they give 23, of up to 46 ms.
+
+## Retries on starved cores
+
+Two attempts to keep the goodput of a lasting overload failed. Both ran on reserved cores of a shared machine, once per cell.
+
+**An edge that passes on only a client's first, second, fourth and so on retry** of a refused read (the commit "Try passing on fewer retries of a refused read", removed in the next). In virtual time it cut the calls to the gateways from 8,628 to 2,683, but 8% fewer reads succeeded,
+and 4 reads of `TestShortageOfSharedCoresEndsWithItsCause` failed. `gateways-edge --scale 0.25 --set corpus.size_mb=400 --duration 16s`, generator included:
+
+| Cores | Failed reads without; with it, % | Background p99, ms |
+|---|---|---|
+| 3 | 0; 0 | 1,277; 2,666 |
+| 2 | 89; 92 | infinite |
+
+On 2 cores nearly all failures were timeouts, and even a hit in an edge took 0.9 s, of which the edge's handler took under 0.1 ms. No rule inside the process can shed what waits for a core before it.
+
+**Refusing after 400 ms instead of 50** unless the nodes' links have a queue. `fleet --scale 0.02 --duration 20s --set cluster.gateway_cores=1 --set cluster.gateway_throttle=X` gives one gateway 800 reads/s, which need 0.33 of a core.
+
+| Its share of a core | 0.5 | 0.45 | 0.4 |
+|---|---|---|---|
+| Its clients' failed reads, % | 0 | 0, 0, and 22 in a run of 15 s | 68 |
+| With the later refusal | 60 | 51, 69 | 74 |
+
+The change acts only after a first refusal, so the difference in the first column is chance or that of the cores. It shows that the collapse lasts either way.
+By estimate the 27 refusals of a read cost about three times as much as serving it, and in a collapse 46% of the fetches were of slivers instead of 27%, with nine times the hedges.
+So **a gateway whose clients retry blindly needs about 1.5 times its mean CPU time.** Untried: ignoring the gateway's own pauses in the timeouts of copies and hedges.

@@ -99,6 +99,10 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		ID: r.request.ID, Audience: r.request.Audience, FirstStripe: run.first, StripeCount: run.count,
 		Class: rpc.ClassRead, Deadline: r.getDeadline(now), Deletions: &s.deletions,
 	}}
+	if r.isForPeer && !r.isForEdge && !r.isStreamed {
+		// A fill's timeout allows for a retry that joins it. A deferral or a hedge must still end in time for its first read.
+		f.request.Deadline = now.Add(min(FirstByteTimeout, f.request.Deadline.Sub(now)))
+	}
 	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForPeer || r.request.IsRouted, r.minCheckTime, &f.nodeWait
 	f.request.fetchID, f.request.delegation = s.fetchCount.Add(1), delegated
 	f.request.Requester, f.request.Client, f.request.IsStarted = r.request.Requester, f.client, isStarted
