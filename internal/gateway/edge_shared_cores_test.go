@@ -139,3 +139,43 @@ func (g *edgeGroup) restartEdgeWithoutCache() {
 	g.startEdge()
 	time.Sleep(2 * time.Second)
 }
+
+// Bug 522. The misses need three times the cores, and each client retries at once, as the lab's do.
+func TestEdgePassesOnFewRetriesOfARefusedRead(t *testing.T) {
+	runEdgeGroup(t, 3, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+		const readCount, interval, attemptCount = 600, 10 * time.Millisecond, 27
+		g.shareCores(func() time.Duration { return 3 * interval })
+		var clients sync.WaitGroup
+		var callCount, sentCount, successCount atomic.Int64
+		g.getCallDelay.Store(new(func(string) time.Duration {
+			callCount.Add(1)
+			return 0
+		}))
+		var b testBlob
+		for index := range readCount {
+			b = g.addVerifiableBlob(1000)
+			content, path := b.content, b.path
+			clients.Go(func() {
+				for range attemptCount {
+					client := &testClient{expected: content, address: fmt.Sprintf("10.0.0.%d:1", index%30)}
+					sentCount.Add(1)
+					if client.readBlob(t.Context(), g.edge, path); client.isComplete() {
+						successCount.Add(1)
+						return
+					}
+					require.Less(t, client.duration, time.Second)
+				}
+			})
+			time.Sleep(interval)
+		}
+		clients.Wait()
+		t.Log(sentCount.Load(), callCount.Load(), successCount.Load())
+		require.Greater(t, successCount.Load(), int64(readCount/3), "the cores must stay busy")
+		require.Less(t, callCount.Load(), sentCount.Load()*2/5)
+
+		time.Sleep(time.Second)
+		client := &testClient{expected: b.content, address: fmt.Sprintf("10.0.0.%d:1", (readCount-1)%30)}
+		client.readBlob(t.Context(), g.edge, b.path)
+		require.True(t, client.isComplete(), "a client that waits for Retry-After must reach a gateway")
+	})
+}
