@@ -58,7 +58,6 @@ type Upstream struct {
 	metrics     *metrics
 	selector    route.Selector
 	revocations *revocation.Feed
-	refusals    refusalTable
 
 	// gatewaysMutex serializes the changes of gateways.
 	gatewaysMutex sync.Mutex

@@ -98,9 +98,6 @@ func (*Upstream) AllowInline() {}
 
 // Fetch implements fetch.Origin.
 func (u *Upstream) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
-	if !request.IsStarted && !u.refusals.admitRead(getRefusalKey(request)) {
-		return cache.Result{}, admission.ErrOverloaded
-	}
 	r := &read{
 		Upstream: u, request: request, sink: sink, key: route.NewKey(request.ID, request.FirstStripe/fetch.ChunkStripeCount),
 		nextStripe: request.FirstStripe, endStripe: request.FirstStripe + request.StripeCount,
@@ -174,7 +171,6 @@ func (r *read) finishRead(winner *attempt, err error) (result cache.Result, _ er
 	for _, a := range r.attempts {
 		r.closeAttempt(a)
 	}
-	r.refusals.recordRead(getRefusalKey(r.request), errors.Is(err, admission.ErrOverloaded))
 	return result, err
 }
 
