@@ -22,6 +22,8 @@ const (
 	initialRoundTrip                         = 25 * time.Millisecond
 	// An avoided gateway is probed at most once per probeInterval, and only while the client reads.
 	probeInterval, probeTimeout = 250 * time.Millisecond, 2 * time.Second
+	// Once one in avoidedDivisor gateways is avoided, the client may be the cause. To avoid a further one then costs a hedge.
+	avoidedDivisor = 8
 	// discoveryTimeout is how long the first read waits for the first answer to a probe.
 	discoveryTimeout = time.Second
 
@@ -49,6 +51,8 @@ type router struct {
 	// nextRecoveryTime is the time.Duration from creationTime to the next probes of avoided gateways.
 	nextRecoveryTime atomic.Int64
 	creationTime     time.Time
+	// avoidedCount counts the gateways with isAvoided.
+	avoidedCount atomic.Int64
 	// The means are of the time until a response, of its part outside the gateway, and of the time per sampleSize bytes of a
 	// buffered or a streamed body.
 	responseTime, linkTime, bufferedTime, streamedTime geometricMean
@@ -179,16 +183,25 @@ func (g *gateway) getState() route.State { return g.selector.GetState(g.route) }
 // setState applies until a probe is answered.
 func (g *gateway) setState(state route.State) {
 	g.selector.SetBaseState(g.route, state)
-	g.isAvoided.Store(state != route.StateHealthy)
+	if isAvoided := state != route.StateHealthy; g.isAvoided.Swap(isAvoided) != isAvoided {
+		if isAvoided {
+			g.avoidedCount.Add(1)
+		} else {
+			g.avoidedCount.Add(-1)
+		}
+	}
 }
 
-// getAnswerTimeout does not let a congested gateway lengthen its own timeout, if reads are routed to others too.
+// getAnswerTimeout follows all gateways if reads are routed, so a congested one does not lengthen it, and a busy client does.
 func (g *gateway) getAnswerTimeout() time.Duration {
 	roundTrip := time.Duration(g.roundTrip.Load())
 	if !g.isRouted {
 		return fallbackAnswerMargin + answerRoundTripCount*roundTrip
 	}
-	return routedAnswerMargin + answerRoundTripCount*min(roundTrip, g.linkTime.getMean())
+	if g.linkTime.logarithmBits.Load() != 0 {
+		roundTrip = g.linkTime.getMean()
+	}
+	return routedAnswerMargin + answerRoundTripCount*roundTrip
 }
 
 // getHedgeDelay returns how long a read waits for something that usually takes mean. Unless g is suspect that is well above a
@@ -281,6 +294,8 @@ func (s *silenceCheck) checkSilence(g *gateway) (isSilent bool) {
 	case !s.hasProbeRun:
 		s.hasProbeRun = true
 		g.startProbe(nil)
+	case g.isRouted && !g.isAvoided.Load() && g.avoidedCount.Load()*avoidedDivisor >= int64(len(g.gateways)) && !g.selector.ClaimHedge():
+		// The read waits, and is checked again.
 	default:
 		g.setState(route.StateUnreachable)
 		return true

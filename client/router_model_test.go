@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -52,6 +53,7 @@ type fleetModel struct {
 
 	mutex                       sync.Mutex
 	random                      *rand.Rand
+	busyTime                    time.Duration // until which the client has work queued
 	startTime                   time.Time
 	blobs                       map[string][]byte
 	owners                      map[string]int
@@ -69,6 +71,9 @@ func (m *fleetModel) drawResponse(index int, path string) (response modelRespons
 	response = modelResponse{link: m.drawDelay(modelLinkTime, 0.7), body: m.drawDelay(modelBodyTime, 0.7)}
 	if m.owners[path] != index || m.random.Float64() > modelHitShare {
 		response.nodes = m.drawDelay(modelNodeTime, 0.5)
+	}
+	if content == nil {
+		response.body = 0
 	}
 	if elapsed < 0 {
 		return response, content
@@ -233,6 +238,15 @@ func TestDelayAtAllGatewaysDivertsFewReads(t *testing.T) {
 		t.Skip("simulates 80,000 reads")
 	}
 	for name, fault := range map[string]modelFault{
+		// Reads take 80% of the client's CPU time, a probe a quarter as much as a read, and it stops for 400 ms every 4 s.
+		"busy client": func(m *fleetModel, response *modelResponse, elapsed time.Duration) {
+			serviceTime := time.Second / modelReadRate * 8 / 10
+			if response.body == 0 {
+				serviceTime /= 4
+			}
+			m.busyTime = max(m.busyTime, elapsed, elapsed.Truncate(4*time.Second)+400*time.Millisecond) + serviceTime
+			response.link += m.drawDelay(m.busyTime-elapsed, 0.5)
+		},
 		"nodes": func(_ *fleetModel, response *modelResponse, elapsed time.Duration) {
 			if elapsed%(5*time.Second) < time.Second {
 				response.nodes *= 15
@@ -250,7 +264,8 @@ func TestDelayAtAllGatewaysDivertsFewReads(t *testing.T) {
 				result := (&fleetModel{gatewayCount: gatewayCount, faultyCount: gatewayCount, fault: fault}).runReads(t)
 				t.Logf("%+v", result)
 				require.Less(t, result.requestShare, 1.1)
-				require.Less(t, result.divertedShare, 0.15)
+				require.Less(t, result.p99, modelTimeout)
+				require.Less(t, result.divertedShare, cmp.Or(map[string]float64{"busy client": 0.3}[name], 0.15))
 			})
 		}
 	}

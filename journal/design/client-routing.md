@@ -54,5 +54,14 @@ five reads a second, so it learns slowly, and pays for each lesson with a read. 
 
 The last column is by reasoning: the changes were measured only together. With 1 of 8 gateways, the p99s fell from 82-427 ms to 65-72.
 
-**The cost:** when the client's own link stalls for 200 ms in every 2 s, all gateways look silent sooner. It then sends 6% more requests instead of 1.4%, and 9% of them to a substitute instead of 2%.
-A delay at the nodes diverts as few reads as before (1.5%). The model does not reproduce the fleet's 2 s, so the gateways there were worse than its worst case, or more.
+The model does not reproduce the fleet's 2 s, so the gateways there were worse than its worst case, or more.
+
+### A busy client
+
+A client that is short of CPU time sees every gateway as silent. In the model, reads take 80% of its time, and it stops for 400 ms every 4 s. With 120 gateways **it collapsed, before and after the changes above**: hedges
+and probes added 85% to its requests, and over half of the reads timed out. The fleet's starved generators failed nearly all their reads too, and so did one starved run of the lab.
+
+The first version had waited for the lower of the gateway's own round trip and that of all. Each gateway's own needs five probes to follow a delay, and the shared one a tenth of a second, so only that counts now.
+And once an eighth of the gateways are avoided, a further silence needs the budget of hedges. With both, the busy client sends 3% more requests and has a p99 of 961 ms. The table's figures moved by at most 6 ms.
+
+**The cost that remains:** when the client's own link stalls for 200 ms in every 2 s, it sends 5 to 7% of its requests to a substitute instead of 2%. A delay at the nodes diverts as few as before (1.5%).
