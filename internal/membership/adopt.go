@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
 // persistFunc makes content durable under name.
@@ -47,7 +48,8 @@ func (a *Agent) adoptCommittee(next *committee.Committee, persist persistFunc) e
 		return fmt.Errorf("the committee of epoch %d has format %d, but format %d is active",
 			next.Epoch, next.GetFormat(), a.committee.GetFormat())
 	}
-	if next.Era < a.committee.GetEra() {
+	// Only an index depends on the era. Other processes follow a cluster that has lost its state, and so its era.
+	if a.config.Self.Role == identity.RoleNode && next.Era < a.committee.GetEra() {
 		return fmt.Errorf("the committee of epoch %d has era %d, but era %d is active", next.Epoch, next.Era, a.committee.Era)
 	}
 	if err := persist(committeeFile, next.Bytes()); err != nil {

@@ -496,10 +496,7 @@ func TestFloorRule7ImportRestoresOldReferencesOnlyToEveryOwner(t *testing.T) {
 		b := s.storeBlob(0)
 		s.passRetention()
 		backups := s.snapshotDisks("AB")
-		s.mutex.Lock()
-		b.certificates, b.writes = nil, nil // The loss exceeds the fault model.
-		clear(b.promises)
-		s.mutex.Unlock()
+		s.forgetHistory(b)
 		s.swapDisks(newEmptyDisks("ABCD"))
 		s.applyChange(control.Change{DeclareLost: getNodeIDs("ABCD")})
 		s.requireSettled()

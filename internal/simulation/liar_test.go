@@ -195,6 +195,8 @@ func (n *nodeHost) falsifyHeartbeat(p *process, heartbeat *membership.Heartbeat)
 	}
 	if heartbeat.Report != nil && n.isEraUnawaited.Load() {
 		heartbeat.Report.SyncedEra = math.MaxUint32
+	} else if heartbeat.Report != nil && n.world.isEraHeld.Load() {
+		heartbeat.Report.SyncedEra = 0
 	}
 }
 

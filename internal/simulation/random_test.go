@@ -119,7 +119,7 @@ func runChaos(w *world) {
 		c.prepareFloor()
 	}
 	for range roundCount {
-		if c.random.IntN(6) == 0 && w.tombstoneRetention == 0 { // That round waits for a time without epochs.
+		if c.random.IntN(6) == 0 {
 			c.runLastingFaults()
 		}
 		if c.random.IntN(4) == 0 {

@@ -47,6 +47,8 @@ func (c *chaos) runLastingFaults() {
 		kind.inject(n)
 		faultyNodes = append(faultyNodes, n)
 	}
+	c.isEraHeld.Store(true) // The verdict needs a time without epochs.
+	defer c.isEraHeld.Store(false)
 	// An eviction is another change, after which the verdict may lag again.
 	for current := (*committee.Committee)(nil); current != c.getLatestCommittee(); {
 		current = c.getLatestCommittee()

@@ -85,6 +85,8 @@ type world struct {
 	cutLinks sync.Map
 	// isActivationHeld makes every heartbeat report format 2, which keeps the latest format from activating.
 	isActivationHeld atomic.Bool
+	// isEraHeld keeps the next era from starting.
+	isEraHeld atomic.Bool
 	// forbidsLossReports means that no node may report a blob as lost, even briefly. See checkLossReport.
 	forbidsLossReports atomic.Bool
 

@@ -148,4 +148,6 @@ type ConfirmReply struct {
 	// is deleted, collectable or was never committed. It is empty if the node is not
 	// authoritative for the slot.
 	IsReleasable []bool `cbor:"1,keyasint,omitempty"`
+	// HasUnknownRecord means that the caller is declared lost, and must keep a pair whose record is old and unknown to the owner.
+	HasUnknownRecord bool `cbor:"110,keyasint,omitempty"`
 }

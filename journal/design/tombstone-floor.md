@@ -170,7 +170,7 @@ By arithmetic, for 30 million deletions per node and year, 200 bytes and 25 µs 
 Left as it is, with the reason:
 
 - **One holder can block the era,** by a full index or a lie. That costs only space, and `status` names it. Waiting for most shards would put honest nodes behind the floor.
-- **A cluster that starts anew is in era 0.** A node with a later era refuses its committee, so the operator imports that disk. An import measures its inputs against the newest one's marker.
+- **A cluster that starts anew is in era 0.** A node with a later era refuses its committee, so the operator imports that disk. An import measures its inputs against the newest one's marker, and by its epoch (bug 6122).
 - **A liar among the `f + 1` compared shards** can make a new owner ask about every old record.
 - **A first checkpoint that was never stored** gets no permanent record. So after a restore of a catalog that has never served, another raw copy of it is recognised only for the retention.
 

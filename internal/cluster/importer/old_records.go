@@ -18,14 +18,19 @@ const maxRestorePassCount = 5
 // listRecords returns the current records of partition in indexes, and wire.ImportRecordsRequest.MarkerEra for them. An index
 // without a marker from the floor on may have missed a deletion whose tombstone is gone. So its old records only replace others.
 func (m *importer) listRecords(partition int, indexes map[string]*store.ClosedIndex) (records []blob.Record, markerEra blob.Era, _ error) {
-	// A cluster that has lost its state may be in an earlier era than the indexes.
-	latestEra, markerEras := m.cluster.committee.Load().Era, map[string]blob.Era{}
+	// A cluster that has lost its state may be in an earlier era than the indexes. Only the epochs then show their age.
+	current, markers := m.cluster.committee.Load(), map[string]store.Marker{}
+	latestEra, floorEpoch := current.Era, current.GetFloorEpoch()
 	for path, index := range indexes {
-		era, _, err := index.GetMarker(partition)
+		marker, err := index.GetMarker(partition)
 		if err != nil {
 			return nil, 0, fmt.Errorf("read %s: %w", path, err)
+		} else if marker.Epoch >= floorEpoch {
+			latestEra, markers[path] = max(latestEra, marker.Era), marker
 		}
-		latestEra, markerEras[path] = max(latestEra, era), era
+	}
+	isOld := func(record blob.Record) bool {
+		return record.GetRank() < latestEra.GetFloor() || record.Epoch < floorEpoch
 	}
 	markerEra = math.MaxUint32
 	isTrusted := map[blob.Record]bool{}
@@ -35,19 +40,17 @@ func (m *importer) listRecords(partition int, indexes map[string]*store.ClosedIn
 			return nil, 0, fmt.Errorf("read %s: %w", path, err)
 		}
 		records = append(records, listed...)
-		if markerEras[path] < latestEra.GetFloorEra() {
+		if markers[path].Era < latestEra.GetFloorEra() {
 			continue
 		}
-		markerEra = min(markerEra, markerEras[path])
+		markerEra = min(markerEra, markers[path].Era)
 		for _, record := range listed {
-			if record.GetRank() < latestEra.GetFloor() {
+			if isOld(record) {
 				isTrusted[record] = true
 			}
 		}
 	}
-	return slices.DeleteFunc(selectCurrentRecords(records), func(record blob.Record) bool {
-		return record.GetRank() < latestEra.GetFloor() && !isTrusted[record]
-	}), markerEra, nil
+	return slices.DeleteFunc(selectCurrentRecords(records), func(record blob.Record) bool { return isOld(record) && !isTrusted[record] }), markerEra, nil
 }
 
 // restoreRecords has the records of request merged. An owner that lacks an old record is evidence of its deletion, so every

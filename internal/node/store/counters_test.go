@@ -60,7 +60,7 @@ func (m *machine) restartWith(disk *vfs.MemFS) {
 }
 
 func (m *machine) finishSync() {
-	require.NoError(m.t, errors.Join(m.MarkSynced(0, 0), m.FinishRecovery()))
+	require.NoError(m.t, errors.Join(m.MarkSynced(0, Marker{}), m.FinishRecovery()))
 }
 
 // acknowledgeRecord makes a new record durable.

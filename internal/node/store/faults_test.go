@@ -168,7 +168,7 @@ func TestFullDiskServesDeletesAndRecovers(t *testing.T) {
 
 func TestFailedIndexSyncRewritesUnsyncedBytes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.MarkSynced(0, 0))
+		require.NoError(t, f.MarkSynced(0, Marker{}))
 		info, err := f.disk.Stat(f.listFiles("/data/index", ".log")[0])
 		require.NoError(t, err)
 		var hasFailed atomic.Bool
@@ -180,7 +180,7 @@ func TestFailedIndexSyncRewritesUnsyncedBytes(t *testing.T) {
 			f.editFile(op.Path, func(data []byte) []byte { clear(data[info.Size():]); return data })
 			return syscall.EIO
 		})
-		require.ErrorIs(t, f.MarkSynced(1, 0), ErrFull)
+		require.ErrorIs(t, f.MarkSynced(1, Marker{}), ErrFull)
 		advanceTime(time.Second)
 		require.NoError(t, f.Sync())
 		f.crashStore()
@@ -196,7 +196,7 @@ func (f *fixture) fillIndex() testBlob {
 		_, err := f.MergeRecords(newTestRecord(blob.ID{0, byte(i), byte(i >> 8)}, 0, 0))
 		require.NoError(f.t, err)
 	}
-	require.NoError(f.t, f.MarkSynced(0, 0))
+	require.NoError(f.t, f.MarkSynced(0, Marker{}))
 	require.NoError(f.t, f.index.db.Flush())
 	return b
 }
@@ -308,7 +308,7 @@ func TestMarkersOfPartitionsWithOneLowByteAreIndependent(t *testing.T) {
 		f := &fixture{t: t, disk: vfs.NewCrashableMem(), partitionCount: blob.MaxPartitionCount}
 		f.startStore()
 		defer func() { f.stopStore() }()
-		require.NoError(t, errors.Join(f.MarkSynced(1, 0), f.MarkSynced(257, 0), f.MarkSynced(4095, 0), f.DropIndex(257), f.Sync()))
+		require.NoError(t, errors.Join(f.MarkSynced(1, Marker{}), f.MarkSynced(257, Marker{}), f.MarkSynced(4095, Marker{}), f.DropIndex(257), f.Sync()))
 		f.crashStore()
 		f.startStore()
 		for partition := range blob.MaxPartitionCount {

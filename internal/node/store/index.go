@@ -60,11 +60,11 @@ type index struct {
 type partitionBuffer struct {
 	entries        map[blob.ID]*bufferedEntry
 	rows           map[blob.ID]map[string]bufferedRow
-	synced         bool     // whether the marker exists
-	markerEra      blob.Era // the value of the marker
-	entrySequence  uint64   // of the last change to entries
-	markerSequence uint64   // of the last change to synced
-	dropSequence   uint64   // until it is durable, the partition's entries in Pebble are obsolete
+	synced         bool // whether the marker exists
+	marker         Marker
+	entrySequence  uint64 // of the last change to entries
+	markerSequence uint64 // of the last change to synced
+	dropSequence   uint64 // until it is durable, the partition's entries in Pebble are obsolete
 }
 
 // bufferedEntry is immutable.
@@ -299,7 +299,7 @@ func (x *index) fillBatch(batch *pebble.Batch) uint64 {
 		}
 		if buffer.markerSequence > x.durableSequence {
 			if key := getMarkerKey(partition); buffer.synced {
-				_ = batch.Set(key, encodeMarker(buffer.markerEra), nil)
+				_ = batch.Set(key, encodeMarker(buffer.marker), nil)
 			} else {
 				_ = batch.Delete(key, nil)
 			}

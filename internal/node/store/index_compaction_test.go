@@ -38,9 +38,9 @@ func TestDroppedRecordsReturnTheirSpace(t *testing.T) {
 
 func TestMarkerKeepsItsEraAndCountsOnlyFromTheFloor(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.RaiseMarker(1, 300)
-		require.NoError(t, f.MarkSynced(0, 300))
-		require.NoError(t, f.MarkSynced(0, 299))
+		f.RaiseMarker(1, Marker{Era: 300})
+		require.NoError(t, f.MarkSynced(0, Marker{Era: 300}))
+		require.NoError(t, f.MarkSynced(0, Marker{Era: 299}))
 		f.crashStore()
 		f.startStore()
 		for era, isSynced := range map[blob.Era]bool{300 + blob.RetainedEraCount: true, 301 + blob.RetainedEraCount: false} {

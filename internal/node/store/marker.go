@@ -10,15 +10,21 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// The synced marker of a partition names the era of a complete round. The index has every record that was certified
-// before that era, unless it has been replaced or dropped.
+// Marker is the value of a partition's synced marker.
+type Marker struct {
+	// Era is that of a complete round. The index has every record that was certified before it, unless that has been replaced
+	// or dropped.
+	Era blob.Era
+	// Epoch is that of the round. A cluster that has lost its state repeats eras, but no epoch.
+	Epoch uint64
+}
 
 // encodeMarker returns the empty value of the earlier formats for era 0.
-func encodeMarker(era blob.Era) []byte {
-	if era == 0 {
+func encodeMarker(marker Marker) []byte {
+	if marker.Era == 0 {
 		return nil
 	}
-	return binary.LittleEndian.AppendUint32(nil, uint32(era))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(marker.Era)), marker.Epoch)
 }
 
 func (x *index) loadMarker(partition int) error {
@@ -29,40 +35,42 @@ func (x *index) loadMarker(partition int) error {
 		return err
 	}
 	defer closer.Close()
-	var encoded [4]byte
+	var encoded [12]byte
 	copy(encoded[:], value)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.buffers[partition].synced, x.buffers[partition].markerEra = true, blob.Era(binary.LittleEndian.Uint32(encoded[:]))
+	x.buffers[partition].synced = true
+	x.buffers[partition].marker = Marker{blob.Era(binary.LittleEndian.Uint32(encoded[:])), binary.LittleEndian.Uint64(encoded[4:])}
 	return nil
 }
 
-func (x *index) getMarker(partition int) (era blob.Era, hasMarker bool) {
+func (x *index) getMarker(partition int) (_ Marker, hasMarker bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if buffer := &x.buffers[partition]; buffer.synced {
-		return buffer.markerEra, true
+		return buffer.marker, true
 	}
-	return 0, false
+	return Marker{}, false
 }
 
-// setMarker raises the marker to era. It creates a missing one only if isCreated.
-func (x *index) setMarker(partition int, era blob.Era, isCreated bool) {
+// setMarker replaces a marker of an earlier era. It creates a missing one only if isCreated.
+func (x *index) setMarker(partition int, marker Marker, isCreated bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if buffer := &x.buffers[partition]; buffer.synced && buffer.markerEra < era || !buffer.synced && isCreated {
+	if buffer := &x.buffers[partition]; buffer.synced && buffer.marker.Era < marker.Era || !buffer.synced && isCreated {
 		x.sequence++
-		buffer.synced, buffer.markerEra, buffer.markerSequence = true, era, x.sequence
+		buffer.synced, buffer.marker, buffer.markerSequence = true, marker, x.sequence
 		wait.SendSignal(x.changed)
 	}
 }
 
-// GetMarker returns the synced marker of partition, also if the floor has passed it.
+// GetMarker returns the era of the synced marker of partition, also if the floor has passed it.
 func (x *RecordIndex) GetMarker(partition int) (era blob.Era, hasMarker bool) {
 	if x.getFailure() != nil {
 		return 0, false
 	}
-	return x.index.getMarker(partition)
+	marker, hasMarker := x.index.getMarker(partition)
+	return marker.Era, hasMarker
 }
 
 // IsSynced reports whether partition has a synced marker of the floor's era or a later one. With an earlier one, the
@@ -72,21 +80,21 @@ func (x *RecordIndex) IsSynced(partition int) bool {
 	return hasMarker && (x.getEra == nil || era >= x.getEra().GetFloorEra())
 }
 
-// RaiseMarker raises an existing marker of partition to era, without waiting for the disk. No crash keeps that change and
+// RaiseMarker replaces an existing marker of an earlier era, without waiting for the disk. No crash keeps that change and
 // loses an earlier one.
-func (x *RecordIndex) RaiseMarker(partition int, era blob.Era) {
-	x.index.setMarker(partition, era, false)
+func (x *RecordIndex) RaiseMarker(partition int, marker Marker) {
+	x.index.setMarker(partition, marker, false)
 }
 
 // MarkSynced is RaiseMarker, but also creates the marker, and makes it durable.
-func (s *Store) MarkSynced(partition int, era blob.Era) error {
-	s.index.setMarker(partition, era, true)
+func (s *Store) MarkSynced(partition int, marker Marker) error {
+	s.index.setMarker(partition, marker, true)
 	return s.Sync()
 }
 
-// GetMarker is RecordIndex.GetMarker.
-func (c *ClosedIndex) GetMarker(partition int) (era blob.Era, hasMarker bool, _ error) {
+// GetMarker returns the synced marker of partition, or the zero value.
+func (c *ClosedIndex) GetMarker(partition int) (Marker, error) {
 	err := c.index.loadMarker(partition)
-	era, hasMarker = c.index.getMarker(partition)
-	return era, hasMarker, err
+	marker, _ := c.index.getMarker(partition)
+	return marker, err
 }

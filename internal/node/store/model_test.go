@@ -99,7 +99,7 @@ func (m *modelTest) applyRandomOperation() {
 		}
 	case choice < 68:
 		m.state.synced[partition] = true
-		m.recordSync(m.MarkSynced(partition, 0))
+		m.recordSync(m.MarkSynced(partition, Marker{}))
 	case choice < 73:
 		m.dropIndex(partition)
 	case choice < 77:

@@ -2,6 +2,8 @@ package antientropy
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -23,6 +25,8 @@ type oldRecordOffer struct {
 	peer      committee.NodeID
 	partition int
 	records   []blob.Record
+	// isAwaited means that the acceptance of this node depends on the check.
+	isAwaited bool
 }
 
 // selectAdmittedRecords returns records without the old ones that the index of partition takes from no single sender.
@@ -66,12 +70,19 @@ func (s *Syncer) findUndroppedRecord(current *assignment.Roles, position blob.Po
 	return stored, err
 }
 
-// deferOldRecords is selectAdmittedRecords for the records of peer, and queues a check of those that may be missing.
-func (s *Syncer) deferOldRecords(peer committee.NodeID, partition int, records []blob.Record) ([]blob.Record, error) {
+// deferOldRecords is selectAdmittedRecords for the records of peer, and queues a check of those that may be missing. A new
+// owner waits for that check: an import gives old records only to the owners of its epoch.
+func (s *Syncer) deferOldRecords(ctx context.Context, peer committee.NodeID, partition int, records []blob.Record) ([]blob.Record, error) {
 	admitted, unknown, err := s.splitOldRecords(partition, records)
-	if err == nil && len(unknown) > 0 {
-		unknown, err = s.Store.SelectNewRecords(unknown)
-		s.queueOffer(oldRecordOffer{peer, partition, unknown})
+	if err != nil || len(unknown) == 0 {
+		return admitted, err
+	}
+	unknown, err = s.Store.SelectNewRecords(unknown)
+	offer := oldRecordOffer{peer, partition, unknown, s.GetRoles().Partitions[partition].NeedsAcceptance()}
+	if !offer.isAwaited {
+		s.queueOffer(offer)
+	} else if err == nil && len(unknown) > 0 && s.Store.IsSynced(partition) {
+		err = s.checkOffer(ctx, offer)
 	}
 	return admitted, err
 }
@@ -130,33 +141,44 @@ func (s *Syncer) runOldRecordChecks(ctx context.Context) {
 	}
 }
 
-// checkOffer merges the records that f + 1 synced shards hold. Those whose key the owners of 2f + 1 lack are removed, or
-// reported to the peer that holds them.
+// checkOffer merges the records that f + 1 synced shards hold. Those whose key the accepted owners of 2f + 1 lack are removed,
+// or reported to the peer that holds them. An awaited offer fails unless each record is held, or missing from f + 1 voters.
 func (s *Syncer) checkOffer(ctx context.Context, offer oldRecordOffer) error {
 	c := s.Agent.GetCommittee()
-	records := slices.DeleteFunc(offer.records, func(record blob.Record) bool { return !c.IsOld(&record) })
+	records, peers := slices.DeleteFunc(offer.records, func(record blob.Record) bool { return !c.IsOld(&record) }), newRoundPeers(c, offer.partition, s.Self)
 	holding, lacking := make([]committee.ShardSet, len(records)), make([]committee.ShardSet, len(records))
+	missing := slices.Repeat([]committee.ShardSet{peers.declaredLost.Union(peers.withoutVoter)}, len(records))
 	var held, refuted []blob.Record
-	askHolders(ctx, s, newRoundPeers(c, offer.partition, s.Self), func(ctx context.Context, node committee.NodeID) (wire.CheckReply, bool) {
+	undecidedCount := len(records)
+	askHolders(ctx, s, peers, func(ctx context.Context, node committee.NodeID) (wire.CheckReply, bool) {
 		return s.requestOldRecordCheck(ctx, c, node, offer.partition, records)
 	}, func(peer *roundPeer, reply wire.CheckReply) bool {
-		held, refuted = nil, nil
+		accepted := peer.owned // An import gives its records only to accepted owners.
+		if !reply.IsAccepted {
+			accepted = accepted.Intersect(peer.voted)
+		}
+		held, refuted, undecidedCount = nil, nil, 0
 		for index, hasKey := range reply.HasKey {
-			switch _, isOther := reply.OtherRecords[index]; {
-			case !reply.IsSynced || isOther:
-			case hasKey:
+			_, isOther := reply.OtherRecords[index]
+			if reply.IsSynced && hasKey && !isOther {
 				holding[index] = holding[index].Union(peer.owned).Union(peer.voted)
-			default: // An import gives its records only to the owners.
-				lacking[index] = lacking[index].Union(peer.owned)
+			} else if missing[index] = missing[index].Union(peer.voted); reply.IsSynced && !hasKey {
+				lacking[index] = lacking[index].Union(accepted)
 			}
-			if holding[index].Count() >= s.Params.GetDecodeThreshold() {
+			switch {
+			case holding[index].Count() >= s.Params.GetDecodeThreshold():
 				held = append(held, records[index])
-			} else if lacking[index].Count() >= s.Params.GetQuorum() {
+			case lacking[index].Count() >= s.Params.GetQuorum():
 				refuted = append(refuted, records[index])
+			case !offer.isAwaited || missing[index].Count() < s.Params.GetDecodeThreshold():
+				undecidedCount++
 			}
 		}
-		return len(held)+len(refuted) == len(records)
+		return undecidedCount == 0
 	})
+	if offer.isAwaited && undecidedCount > 0 {
+		return fmt.Errorf("too few voters of partition %d answered for %d old records", offer.partition, undecidedCount)
+	}
 	if offer.peer == "" {
 		return s.removeOldRecords(offer.partition, refuted)
 	}
@@ -184,10 +206,13 @@ func (s *Syncer) mergeCheckedRecords(
 	return s.MergeTrustedRecords(partition, records)
 }
 
-// removeOldRecords removes those of records that the index of partition still has, and has their pairs collected.
+// removeOldRecords removes those of records that the index of partition still has, and has their pairs collected. A former
+// owner that is declared lost keeps them for an import, since its successors may have started from no index.
 func (s *Syncer) removeOldRecords(partition int, records []blob.Record) error {
 	if len(records) == 0 {
 		return nil
+	} else if current := s.GetRoles(); current.IsLost(s.Self) && current.Partitions[partition].Owned.IsEmpty() {
+		return errors.New("the node is declared lost")
 	}
 	lock := s.GetPartitionLock(partition)
 	lock.Lock()

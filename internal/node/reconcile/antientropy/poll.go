@@ -194,7 +194,7 @@ func (s *Syncer) mergePage(
 		if err != nil {
 			return err
 		}
-		if mergeable, err = s.deferOldRecords(poll.member.ID, partition, mergeable); err != nil {
+		if mergeable, err = s.deferOldRecords(ctx, poll.member.ID, partition, mergeable); err != nil {
 			return err
 		}
 		accepted, err := s.DropRefutedRecords(ctx, partition, mergeable)

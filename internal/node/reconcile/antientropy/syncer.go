@@ -175,10 +175,11 @@ func (s *Syncer) DropIndex(partition int) {
 
 // isFollowing reports whether the node keeps the index of partition current. A former owner does
 // so until it drops the index, so that it learns of deletions while it still serves slivers.
-// A voter that has lost its index restores it.
+// A voter that has lost its index restores it. A lost node does not catch up with the floor, which would remove records.
 func (s *Syncer) isFollowing(current *assignment.Roles, partition int) bool {
 	own := &current.Partitions[partition]
 	_, hasMarker := s.Store.GetMarker(partition)
+	hasMarker = hasMarker && (s.Store.IsSynced(partition) || !current.IsLost(s.Self))
 	return !own.GetDesired().IsEmpty() || hasMarker ||
 		!own.VoterShards.IsEmpty() && s.Store.GetRecency() != store.Current
 }
@@ -289,13 +290,14 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 	// A periodic round promises nothing durable, so it also completes on a failing disk.
 	isFirst := s.GetSyncTime(partition) == nil
 	isCurrent := s.Store.GetRecency() == store.Current
-	if markerEra := s.getMarkerEra(partition, round); needsReport && isCurrent || !s.Store.IsSynced(partition) {
-		if err := s.Store.MarkSynced(partition, markerEra); err != nil {
+	marker := store.Marker{Era: s.getMarkerEra(partition, round), Epoch: round.epoch}
+	if needsReport && isCurrent || !s.Store.IsSynced(partition) {
+		if err := s.Store.MarkSynced(partition, marker); err != nil {
 			s.LogStoreFailure("cannot mark the index as synced", "partition", partition, "error", err)
 			return
 		}
 	} else {
-		s.Store.RaiseMarker(partition, markerEra)
+		s.Store.RaiseMarker(partition, marker)
 	}
 	if !isCurrent { // the round stays open, and is published after finishRecovery
 		return

@@ -155,6 +155,12 @@ func (p *PartitionRoles) GetWitnessShards(recordEpoch uint64) committee.ShardSet
 // NeedsAcceptance reports whether the node owns a shard for which it is not yet accepted.
 func (p *PartitionRoles) NeedsAcceptance() bool { return p.Owned != p.Accepted }
 
+// IsLost reports whether the operator has declared node lost.
+func (r *Roles) IsLost(node committee.NodeID) bool {
+	member, _ := r.View.Committee.GetMember(node)
+	return member.Lost
+}
+
 // GetHolders returns the nodes that may hold the pairs of a slot, the most likely one first.
 func (r *Roles) GetHolders(slot Slot) []committee.NodeID {
 	assignment := r.View.Committee.GetSlot(slot.Partition, slot.Shard)

@@ -13,13 +13,14 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment/assignmenttest"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
+	"github.com/vanterra/gimbal/internal/node/store"
 )
 
 // runWithMissingPair passes test a Backfiller that has scanned its slot, and a later record without a pair or a hint.
 func runWithMissingPair(t *testing.T, test func(*testing.T, *Backfiller, blob.Record)) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newTestBackfiller(t, assignmenttest.OpenStore(t, testParams))
-		require.NoError(t, b.Store.MarkSynced(0, 0))
+		require.NoError(t, b.Store.MarkSynced(0, store.Marker{}))
 		b.scanPartitions(t.Context(), b.GetRoles())
 		record := blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry}
 		_, err := b.Store.MergeRecords(record)
@@ -99,7 +100,7 @@ func TestLostPairIsReportedWhileTheQueueIsFull(t *testing.T) {
 func TestSlotIsUnscannedOnlyUntilItsFirstScanEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newTestBackfiller(t, assignmenttest.OpenStore(t, testParams))
-		require.NoError(t, b.Store.MarkSynced(0, 0))
+		require.NoError(t, b.Store.MarkSynced(0, store.Marker{}))
 		require.True(t, getReport(b).UnscannedSlots[0].Has(0))
 		b.scanPartitions(t.Context(), b.GetRoles())
 		require.Empty(t, getReport(b).UnscannedSlots)
@@ -112,7 +113,7 @@ func TestSlotIsUnscannedOnlyUntilItsFirstScanEnds(t *testing.T) {
 func TestAcceptedSlotIsUnscannedAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newTestBackfiller(t, assignmenttest.OpenStore(t, testParams))
-		require.NoError(t, b.Store.MarkSynced(0, 0))
+		require.NoError(t, b.Store.MarkSynced(0, store.Marker{}))
 		b.GetRoles().Partitions[0].OwnerVoterShards = committee.ShardSet{}
 		require.True(t, getReport(b).UnscannedSlots[0].Has(0))
 	})

@@ -68,6 +68,12 @@ func (r *Releaser) confirmItems(
 		if !isFinal && item.Record != nil && (entry.Record == nil || *entry.Record != *item.Record) {
 			differing = append(differing, *item.Record)
 		}
+		if isUnknown, err := r.isUnknownOldRecord(current, source, item.Record); err != nil {
+			return reply, nil, err
+		} else if isUnknown {
+			reply.HasUnknownRecord = true
+			continue
+		}
 		// Without a fresh index, a record that looks expired may have been extended.
 		isReleasable[index] = entry.GetShards().Has(request.Shard) || isFresh && !policy.IsRetained(entry.Record)
 		if !isReleasable[index] {
@@ -81,4 +87,13 @@ func (r *Releaser) confirmItems(
 	}
 	reply.IsReleasable = isReleasable
 	return reply, nil, r.Store.SyncForAcknowledgement()
+}
+
+// isUnknownOldRecord reports whether source is declared lost, and has offered a live record below the floor that the index
+// lacks. If every index was lost, that lack shows no deletion, and source may hold the only pairs. record may be nil.
+func (r *Releaser) isUnknownOldRecord(current *assignment.Roles, source committee.NodeID, record *blob.Record) (bool, error) {
+	if !current.IsLost(source) || !r.Collector.GetRetention(current).IsRetained(record) || !current.View.Committee.IsOld(record) {
+		return false, nil
+	}
+	return r.Store.IsNewRecord(*record)
 }

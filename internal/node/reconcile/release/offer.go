@@ -21,10 +21,12 @@ type offer struct {
 	request wire.ConfirmRequest
 	// isRefused has the blobs with an item that the owner did not confirm.
 	isRefused map[blob.ID]bool
+	// hasUnknownRecord is the union of wire.ConfirmReply.HasUnknownRecord.
+	hasUnknownRecord bool
 }
 
 func newOffer(source *assignment.Node, c *committee.Committee, slot assignment.Slot) *offer {
-	return &offer{source, c, wire.ConfirmRequest{Partition: slot.Partition, Shard: slot.Shard}, map[blob.ID]bool{}}
+	return &offer{source, c, wire.ConfirmRequest{Partition: slot.Partition, Shard: slot.Shard}, map[blob.ID]bool{}, false}
 }
 
 // addEntry offers the pair of entry once for each record that keeps it. The owner would otherwise collect the pair
@@ -71,6 +73,7 @@ func (o *offer) sendItems(ctx context.Context) error {
 	case len(reply.IsReleasable) != len(request.Items):
 		return fmt.Errorf("the owner answered %d of %d items", len(reply.IsReleasable), len(request.Items))
 	}
+	o.hasUnknownRecord = o.hasUnknownRecord || reply.HasUnknownRecord
 	for index, isReleasable := range reply.IsReleasable {
 		if !isReleasable {
 			o.isRefused[request.Items[index].ID] = true

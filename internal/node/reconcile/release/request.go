@@ -160,6 +160,9 @@ func (r *Releaser) requestConfirmation(
 	if err := offered.sendItems(ctx); err != nil {
 		return nil, err
 	}
+	if offered.hasUnknownRecord {
+		r.hasUnknownRecord.Store(true)
+	}
 	for _, entry := range entries {
 		if !offered.isRefused[entry.ID] {
 			pair, _ := entry.GetPair(slot.Shard)
