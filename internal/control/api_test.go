@@ -157,3 +157,17 @@ func FuzzHeartbeat(f *testing.F) {
 		})
 	})
 }
+
+// Bug 6144: the error said only that no controller had answered.
+func TestRotateThatTimesOutSaysThatItMayStart(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	client := NewClient(newAPIFixture(t).issueIdentity(identity.RoleAdmin, "admin"), []string{silent.Addr().String()})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = client.Rotate(ctx, RotateRequest{})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorContains(t, err, "may still start")
+}

@@ -104,9 +104,13 @@ func (c *Client) GetLiveStatus(ctx context.Context) (LiveStatus, error) {
 
 // Rotate is Controller.Rotate. It rotates once even if the leader changes meanwhile.
 func (c *Client) Rotate(ctx context.Context, request RotateRequest) (RotateResult, error) {
-	return repeatRotateRequest(ctx, request, func(ctx context.Context, request RotateRequest) (RotateResult, error) {
+	result, err := repeatRotateRequest(ctx, request, func(ctx context.Context, request RotateRequest) (RotateResult, error) {
 		return rotateEndpoint.callWithRetries(ctx, c, request)
 	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errors.Join(err, errors.New("the rotation may still start: check `gimbal status` before repeating it"))
+	}
+	return result, err
 }
 
 // PreviewRotation calls Controller.PreviewRotation.

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -69,17 +68,17 @@ type policyPatch struct {
 	Deltas   []policyDelta `cbor:"2,keyasint"`
 }
 
-// getDeltas returns the deltas from baseID on, or nil.
-func (h PolicyHistory) getDeltas(baseID PolicyID) []policyDelta {
+// findDeltas returns the deltas from baseID on. The latest policy needs none: a node that could not persist it still holds it.
+func (h PolicyHistory) findDeltas(baseID PolicyID) (deltas []policyDelta, isFound bool) {
 	if index := slices.IndexFunc(h.deltas, func(d policyDelta) bool { return d.BaseID == baseID }); index >= 0 {
-		return h.deltas[index:]
+		return h.deltas[index:], true
 	}
-	return nil
+	return nil, baseID != 0 && baseID == h.GetID()
 }
 
 // GetUpdate returns what a process with the policy baseID needs to obtain the latest one: a patch, or the signed policy.
 func (h PolicyHistory) GetUpdate(baseID PolicyID) []byte {
-	if deltas := h.getDeltas(baseID); deltas != nil {
+	if deltas, isFound := h.findDeltas(baseID); isFound {
 		return slices.Concat(patchPrefix, codec.Marshal(policyPatch{h.GetID(), deltas}))
 	}
 	return h.signed
@@ -87,10 +86,14 @@ func (h PolicyHistory) GetUpdate(baseID PolicyID) []byte {
 
 // EstimateUpdateSize returns about the length of GetUpdate, without encoding it.
 func (h PolicyHistory) EstimateUpdateSize(baseID PolicyID) (size int) {
-	for _, d := range h.getDeltas(baseID) {
+	deltas, isFound := h.findDeltas(baseID)
+	if !isFound {
+		return len(h.signed)
+	}
+	for _, d := range deltas {
 		size += len(d.Delta)
 	}
-	return cmp.Or(size, len(h.signed))
+	return size
 }
 
 // expandUpdate returns the signed policy, not yet verified, to which a result of GetUpdate leads. The history may have advanced

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -136,4 +137,20 @@ func BenchmarkInstallBlock(b *testing.B) {
 		b.StartTimer()
 		require.NoError(b, agent.InstallPolicy(update))
 	}
+}
+
+// Bug 6143: such a node received the whole policy again every second.
+func TestNodeThatCannotPersistItsPolicyRetriesWithoutATransfer(t *testing.T) {
+	cluster, disk, failure := committeetest.New(t, testParams, 4), vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	history, agent := signPolicies(cluster, 1)[0], newAgent(t, cluster, errorfs.Wrap(disk, failure))
+	failure.On()
+	require.ErrorIs(t, applyDocuments(agent, membership.Documents{Policy: history.GetUpdate(0)}), errorfs.ErrInjected)
+	_, held := agent.GetSignedPolicy()
+	update := history.GetUpdate(held.GetID())
+	require.Less(t, len(update), 100)
+	require.Less(t, history.EstimateUpdateSize(held.GetID()), 100)
+
+	failure.Off()
+	require.NoError(t, applyDocuments(agent, membership.Documents{Policy: update}))
+	require.True(t, newAgent(t, cluster, disk).IsBlocked(newIDs(0, 1)[0]), "after a restart")
 }
