@@ -38,10 +38,10 @@ func (m Moves) MarshalCBOR() ([]byte, error) {
 	return codec.Marshal(encoded), nil
 }
 
-// UnmarshalCBOR implements cbor.Unmarshaler.
+// UnmarshalCBOR implements cbor.Unmarshaler. The decoder of the enclosing value applies its own element limit.
 func (m *Moves) UnmarshalCBOR(data []byte) error {
 	var encoded encodedMoves
-	if err := codec.Unmarshal(data, &encoded); err != nil {
+	if err := codec.UnmarshalSigned(data, &encoded); err != nil {
 		return err
 	}
 	*m = nil

@@ -169,7 +169,7 @@ func parseSnapshot(documents membership.Documents, key ed25519.PublicKey) (*snap
 		if checkpoint, err = membership.ParseDocument[membership.Checkpoint](documents.Checkpoint, key); err != nil {
 			return nil, 0, err
 		}
-		if err := codec.Unmarshal(checkpoint.State, &s.state); err != nil {
+		if err := codec.UnmarshalSigned(checkpoint.State, &s.state); err != nil {
 			return nil, 0, err
 		}
 		s.revision, s.reservedEpoch = checkpoint.Revision, checkpoint.ReservedEpoch
@@ -198,7 +198,7 @@ func allocateMap[M ~map[K]V, K comparable, V any](target *M) {
 func (s *snapshot) clone() *snapshot {
 	result := *s
 	result.state = state{}
-	if err := codec.Unmarshal(codec.Marshal(s.state), &result.state); err != nil {
+	if err := codec.UnmarshalSigned(codec.Marshal(s.state), &result.state); err != nil {
 		panic(fmt.Errorf("the controller's state does not survive encoding: %w", err))
 	}
 	result.allocateMaps()
