@@ -36,6 +36,8 @@ type RangeReader struct {
 	// chunkEnd follows the last byte that the current gateway is asked for, if end is later.
 	chunkEnd               int64
 	hasChecksums, isClosed bool
+	// resumeOffset is the offset after the latest errGatewayLeft.
+	resumeOffset int64
 }
 
 // OpenRange starts to read length bytes from offset, or fewer if the blob ends sooner. It returns once a gateway
@@ -80,6 +82,7 @@ func (r *RangeReader) Read(buffer []byte) (count int, err error) {
 			if count, err = r.readBody(buffer); !errors.Is(err, errGatewayLeft) {
 				return err
 			}
+			r.updateSilenceBackoff()
 		}
 	})
 	if errors.Is(err, ErrRangeNotSatisfiable) && r.Info.Size < 0 {
@@ -89,6 +92,15 @@ func (r *RangeReader) Read(buffer []byte) (count int, err error) {
 		return 0, fmt.Errorf("get %s at byte %d: %w", r.Info.ID, r.offset, err)
 	}
 	return count, nil
+}
+
+// updateSilenceBackoff follows errGatewayLeft. If the client's own link stalls, every gateway looks silent, and each
+// new request discards bytes. The backoff ends that loop, at the latest by Config.StallTimeout.
+func (r *RangeReader) updateSilenceBackoff() {
+	if r.request.silenceBackoff++; r.offset-r.resumeOffset >= backoffResetSize {
+		r.request.silenceBackoff = 0
+	}
+	r.resumeOffset = r.offset
 }
 
 // Close ends the current request.
@@ -197,6 +209,7 @@ func (r *RangeReader) readBody(buffer []byte) (int, error) {
 	r.closeBody()
 	switch {
 	case r.offset == r.chunkEnd:
+		r.request.silenceBackoff = 0
 		r.request.isStreamed = true // The last chunk, too, then begins with its first stripe.
 	case err == io.EOF && r.end == ToEnd:
 		r.end = r.offset

@@ -38,6 +38,8 @@ type request struct {
 	probedUploadID string
 	// downloadURL is the base URL of the latest request of a RangeReader, whose body outlives its attempt.
 	downloadURL string
+	// silenceBackoff is how often the timeout is doubled after which a routedBody leaves a silent gateway.
+	silenceBackoff int
 	// reservations and isIndeterminate are the state of sendWrite.
 	reservations    []string
 	isIndeterminate bool

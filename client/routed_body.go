@@ -19,6 +19,12 @@ const (
 	maxBufferedSize = 10 << 20
 	// streamSuspension is how long a gateway is avoided after a stream has left it.
 	streamSuspension = 5 * time.Second
+	// lateSubstituteDelay is the least wait before a body moves to a gateway that answers probes late.
+	lateSubstituteDelay = time.Second
+	// backoffResetSize is the progress between two departures from a gateway that resets request.silenceBackoff.
+	backoffResetSize = 1 << 20
+	// maxSilenceBackoff only prevents an overflow: 25 ms become 14 minutes.
+	maxSilenceBackoff = 15
 )
 
 // errGatewayLeft ends a body whose remainder should be requested at once from another gateway.
@@ -105,6 +111,10 @@ func (b *routedBody) getSubstituteState() route.State {
 	return state
 }
 
+func (b *routedBody) getCheckInterval() time.Duration {
+	return b.call.getAnswerTimeout() << min(b.call.request.silenceBackoff, maxSilenceBackoff)
+}
+
 // setWaiting runs the timer only during Read, so a slow consumer causes no probes.
 func (b *routedBody) setWaiting(isWaiting bool) (hasLeft bool) {
 	b.mutex.Lock()
@@ -114,9 +124,9 @@ func (b *routedBody) setWaiting(isWaiting bool) (hasLeft bool) {
 	case !isWaiting:
 		b.timer.Stop()
 	case b.timer == nil:
-		b.timer = time.AfterFunc(b.call.getAnswerTimeout(), b.checkProgress)
+		b.timer = time.AfterFunc(b.getCheckInterval(), b.checkProgress)
 	default:
-		b.timer.Reset(b.call.getAnswerTimeout())
+		b.timer.Reset(b.getCheckInterval())
 	}
 	return b.hasLeft
 }
@@ -126,12 +136,18 @@ func (b *routedBody) checkProgress() {
 	defer b.mutex.Unlock()
 	switch {
 	case !b.isWaiting:
-	case b.call.checkSilence(b.call.gateway) && b.getSubstituteState() != route.StateUnreachable, b.claimStallHedge():
+	case b.call.checkSilence(b.call.gateway) && b.hasResponsiveSubstitute(), b.claimStallHedge():
 		b.hasLeft = true
 		b.call.cancel(errGatewayLeft)
 	default:
-		b.timer.Reset(b.call.getAnswerTimeout())
+		b.timer.Reset(b.getCheckInterval())
 	}
+}
+
+// hasResponsiveSubstitute distrusts a silence if the substitute's probe was late too: the client's link may cause both.
+func (b *routedBody) hasResponsiveSubstitute() bool {
+	substitute, state := b.read.selectGateway(b.read.key, b.call.index, []*route.Gateway{b.call.route})
+	return state != route.StateUnreachable && (!substitute.isAvoided.Load() || time.Since(b.waitStartTime) >= lateSubstituteDelay)
 }
 
 // claimStallHedge suspends a gateway that answers others but has stalled in a body that it holds in full, as after packet loss.

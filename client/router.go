@@ -119,6 +119,12 @@ func (r *router) refreshGateways(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+	r.probeAvoidedGateways()
+	return nil
+}
+
+// probeAvoidedGateways has an effect once per probeInterval.
+func (r *router) probeAvoidedGateways() {
 	if r.claimProbe(&r.nextRecoveryTime) {
 		for _, g := range r.gateways {
 			if g.isAvoided.Load() {
@@ -126,7 +132,6 @@ func (r *router) refreshGateways(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
 }
 
 // claimProbe reports whether nextTime has passed, and if so postpones it by probeInterval.
@@ -298,6 +303,7 @@ func (s *silenceCheck) checkSilence(g *gateway) (isSilent bool) {
 		// The read waits, and is checked again.
 	default:
 		g.setState(route.StateUnreachable)
+		g.probeAvoidedGateways() // This read may be the only one, and need one of them as its substitute.
 		return true
 	}
 	return false

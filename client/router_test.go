@@ -28,6 +28,7 @@ type gatewayFault struct {
 	isDead, isPaused bool
 	// readDelay precedes the response to a read, and bodyDelay each 64 KiB of it.
 	readDelay, bodyDelay time.Duration
+	probeDelay           time.Duration
 	refusalCode          string
 }
 
@@ -82,7 +83,7 @@ func (c *routedCluster) RoundTrip(request *http.Request) (*http.Response, error)
 	if isRead {
 		c.requests = append(c.requests, strings.TrimSpace(fmt.Sprint(index, " ", request.Header.Get("Range"))))
 	} else {
-		fault.readDelay = 0
+		fault.readDelay = fault.probeDelay
 	}
 	c.mutex.Unlock()
 	if fault.isDead {

@@ -16,6 +16,8 @@ const (
 	latencyWeight, fallWeight = 1.0 / 8, 1.0 / 128
 	// A slow gateway returns with returnLatencyShare of that limit, so one or two slow samples suspend it again.
 	returnLatencyShare = 0.9
+	// A gateway on probation gets no further request while one is open, but at least one per maxTrialDuration.
+	maxTrialDuration = time.Second
 	// Each request earns hedgeShare of a hedge, and at most maxHedgeCount are saved.
 	hedgeShare, maxHedgeCount = 0.05, 10
 )
@@ -42,6 +44,8 @@ type Gateway struct {
 	isOnProbation bool
 	suspension    time.Duration
 	returnTime    time.Time
+	// trialEndTime is maxTrialDuration after the latest BeginRequest, or zero if EndRequest has followed that.
+	trialEndTime time.Time
 	// logLatency is the moving average of the logarithm of nanoseconds, which one outlier barely moves. It starts at 0.
 	logLatency float64
 	// logHighLatency follows the slower samples. The plain average of hits and misses depends on their shares, which a
@@ -102,7 +106,7 @@ func (s *Selector) SelectGateway(key Key, gateways, excluded []*Gateway) (index 
 	now, best, substitute := time.Now(), candidate{index: -1}, candidate{index: -1}
 	for index, gateway := range gateways {
 		next := candidate{index, gateway.getState(now), key.GetScore(gateway.seed)}
-		if IsOverloaded(gateway.openCount, s.totalOpenCount, len(gateways)) || gateway.isOnProbation && gateway.openCount > 0 {
+		if IsOverloaded(gateway.openCount, s.totalOpenCount, len(gateways)) || gateway.isOnProbation && now.Before(gateway.trialEndTime) {
 			next.state = max(next.state, StateSuspended)
 		}
 		switch {
@@ -130,6 +134,7 @@ func (s *Selector) BeginRequest(gateway *Gateway) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gateway.openCount++
+	gateway.trialEndTime = time.Now().Add(maxTrialDuration)
 	s.totalOpenCount++
 	s.spentHedgeCount = max(s.spentHedgeCount-hedgeShare, 0)
 }
@@ -139,6 +144,7 @@ func (s *Selector) EndRequest(gateway *Gateway) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gateway.openCount--
+	gateway.trialEndTime = time.Time{}
 	s.totalOpenCount--
 }
 
@@ -204,7 +210,8 @@ func (s *Selector) SetBaseState(gateway *Gateway, state State) {
 	gateway.baseState = state
 }
 
-// SetProbation limits gateway to one open request, so that few reads test whether it has recovered.
+// SetProbation limits gateway to one new request at a time, so that few reads test whether it has recovered. An old
+// request does not count, since its consumer may be idle.
 func (s *Selector) SetProbation(gateway *Gateway, isOnProbation bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
