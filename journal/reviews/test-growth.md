@@ -14,6 +14,9 @@ All runs used real processes on one 32-core machine with a load average of 150 t
 | Two random upgrade orders with 19,900 blocked IDs, and a block and a deletion at each step, from the old and the new command in turn | The list stayed exact. Deletions took up to 15 s. |
 | An announced reshuffle of every slot, with 4,096 partitions | Bug 6145 |
 
-Not tested: a distant edge that uses leases with 4,096 partitions, a `restore` with that many, 256 shards with that many, and real clusters near the limits on nodes and gateways.
+Not tested: a distant edge that uses leases with 4,096 partitions, a `restore` with that many, and real clusters near the limits on nodes and gateways.
 
 Still slow: `at-risk` surveys one partition at a time, and took 9 to 17 s for 4,096. `rotate` plans several times within a call of 12 s, so a very large one can time out on a busy controller, and then still starts.
+
+**Open:** with 256 shards and 4,096 partitions, `rotate --mode reshuffle --fraction 1 --notice 25s` kept the leader planning for about 45 s, in `swapSlots`, which sorts a partition's shards for each swap.
+Meanwhile a block failed with "it is not the leader", and its repetition succeeded. That epoch's start was not awaited. Its announcement, with a full blocklist, may exceed the 16 MiB of the state.
