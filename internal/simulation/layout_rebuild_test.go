@@ -45,6 +45,20 @@ func TestLeanRebuildBuildsNoQueueOnTheDownlinks(t *testing.T) {
 	})
 }
 
+// saturateCores reports a core delay of 1 s to the pacers of nodes, until cancel is called.
+func (s script) saturateCores(nodes string) (cancel func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	for _, name := range nodes {
+		pacer := s.getNode(name).process.Load().endpoint.GetBackgroundPacer()
+		go func() {
+			for wait.Sleep(ctx, 20*time.Millisecond) {
+				pacer.AddReport(time.Second)
+			}
+		}()
+	}
+	return cancel
+}
+
 // At bandwidth.MinBackgroundRate one decode would take longer than repair.ClaimTimeout.
 func TestLeanRebuildEndsOnSaturatedCores(t *testing.T) {
 	t.Parallel()
@@ -58,19 +72,38 @@ func TestLeanRebuildEndsOnSaturatedCores(t *testing.T) {
 		s.wipeNode('A')
 		s.wipeNode('B')
 		s.advanceTime(time.Second)
-		ctx, cancel := context.WithCancel(s.t.Context())
-		defer cancel()
-		for _, name := range "AB" {
-			pacer := s.getNode(name).process.Load().endpoint.GetBackgroundPacer()
-			go func() {
-				for wait.Sleep(ctx, 20*time.Millisecond) {
-					pacer.AddReport(time.Second)
-				}
-			}()
-		}
+		defer s.saturateCores("AB")()
 		s.advanceTime(2 * time.Second)
 		requestCount := s.countMessages(func(m message) bool { return m.isPrimaryRequest() && !m.isTo("AB") })
 		s.requireConverged(2 * time.Minute)
 		require.EqualValues(s.t, blobCount*groupCount*s.params.GetDecodeThreshold(), requestCount.Load())
 	})
+}
+
+// Node A lacks 16 pairs of one blob. The pacer's minimum rate covers one decode in 28 to 33 s, depending on GOMAXPROCS,
+// and 16 decodes in 48 s or more.
+func TestPacerDelaysNoPairThatNeedsNoDecode(t *testing.T) {
+	t.Parallel()
+	for name, isDeleted := range map[string]bool{"supplied by a shared decode": false, "deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newScriptConfig(blob.DefaultStripeSize)
+			config.params.ShardCount, config.standbyCount, config.layout = 64, 0, membership.LayoutLean
+			runWorld(t, config, func(w *world) {
+				s := newScript(w)
+				stored := s.storeLargeBlobs(1, s.params.GetGroupSize()+1)[0]
+				// Node A queues the pairs before the deletion, but otherwise learns of the blob only on saturated cores.
+				s.refuseMessages(func(m message) bool { return m.isTransfer() || !isDeleted && m.isFrom("A") && m.isTo("BCD") })
+				s.wipeNode('A')
+				s.advanceTime(time.Second)
+				defer s.saturateCores("A")()
+				s.advanceTime(2 * time.Second)
+				if isDeleted {
+					require.Equal(s.t, http.StatusNoContent, s.writer.deleteBlob(stored))
+				}
+				s.clearFilter()
+				s.requireConverged(42 * time.Second)
+			})
+		})
+	}
 }

@@ -125,6 +125,13 @@ func (p *BackgroundPacer) AddWork(size, callCount int) {
 	p.debt += cost
 }
 
+// RefundWork reverses AddWork for size bytes and callCount calls that turned out to be unnecessary.
+func (p *BackgroundPacer) RefundWork(size, callCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.debt -= float64(size + callCount*CallCost)
+}
+
 // GetLimit returns the bytes per second that busy cores leave to waiting work, or 0 if none waits.
 func (p *BackgroundPacer) GetLimit() float64 {
 	p.mutex.Lock()

@@ -175,7 +175,7 @@ func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.
 		case admissionDelay == 0:
 			batch = b.queue.takeRepairBatch()
 			if len(batch) > 0 {
-				b.Pacer.AddWork(sumGroupSizes(batch), b.Params.GetQuorum()+len(batch))
+				b.Pacer.AddWork(sumGroupSizes(batch), b.getRepairCallCount(batch))
 			}
 		case b.queue.isRepairDue(time.Now()):
 			batch = b.queue.takeRepairBatch()
@@ -185,7 +185,7 @@ func (b *Backfiller) startRepairBatches(ctx context.Context, epoch uint64) time.
 		if batch == nil {
 			return admissionDelay
 		}
-		b.workers.Go(func() { b.runRepair(ctx, batch) })
+		b.workers.Go(func() { b.runRepair(ctx, batch, admissionDelay == 0) })
 	}
 }
 

@@ -135,8 +135,28 @@ func (b *Backfiller) getRepairClass(pair *missingPair) rpc.Class {
 	return rpc.ClassRepair
 }
 
-// runRepair rebuilds batch, and stores the pairs whose last group it has.
-func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
+func (b *Backfiller) getRepairCallCount(batch []queuedGroup) int {
+	return b.Params.GetQuorum() + len(batch)
+}
+
+// refundSkippedGroups refunds b.Pacer for the groups of batch that another decode has supplied or claimed. results is in
+// the order of batch.
+func (b *Backfiller) refundSkippedGroups(batch []queuedGroup, results []repair.Group) {
+	size, callCount := 0, b.getRepairCallCount(batch)
+	for index, result := range results {
+		isUnneeded := errors.Is(result.Err, errUnneeded)
+		if isUnneeded || errors.Is(result.Err, repair.ErrClaimed) {
+			size += batch[index].getSize()
+		}
+		if !isUnneeded { // A claim takes calls too.
+			callCount = 0
+		}
+	}
+	b.Pacer.RefundWork(size, callCount)
+}
+
+// runRepair rebuilds batch, and stores the pairs whose last group it has. isCharged means that b.Pacer has admitted it.
+func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup, isCharged bool) {
 	class, hasSlowSource, startedAt := b.getRepairClass(batch[0].pair), batch[0].pair.hasSlowSource, time.Now()
 	groups, slotError := make([]repair.Group, len(batch)), b.checkSlot(batch[0].pair.slot)
 	var needed []*repair.Group
@@ -149,6 +169,9 @@ func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup) {
 		}
 	}
 	b.Repairer.RebuildGroups(ctx, needed, class)
+	if isCharged {
+		b.refundSkippedGroups(batch, groups)
+	}
 
 	var ended []*missingPair
 	b.mutex.Lock()

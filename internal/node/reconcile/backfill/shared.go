@@ -72,7 +72,7 @@ func (b *Backfiller) StoreRebuiltGroup(sender committee.NodeID, request *wire.Re
 	isStored, err := b.Repairer.WriteClaimedGroup(sender, request, payload)
 	if isStored {
 		b.checkRepairedBlob(request.ID)
-		b.retryPair(request.ID, request.Shard)
+		b.finishAttempts(b.takeQueuedRepair(request.ID, request.Shard))
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -80,6 +80,22 @@ func (b *Backfiller) StoreRebuiltGroup(sender committee.NodeID, request *wire.Re
 		pair.lastSharedAt = time.Now()
 	}
 	return err
+}
+
+// takeQueuedRepair removes and returns a pair that waits for the start of a repair or for a retry, or else returns nil.
+// The pacer could otherwise keep a stored pair counted as missing for minutes.
+func (b *Backfiller) takeQueuedRepair(id blob.ID, shard int) []*missingPair {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	q, pair := b.queue, b.queue.pairs[pairKey{id, shard}]
+	if index := slices.Index(q.repairs, queuedGroup{pair: pair}); index >= 0 {
+		q.repairs = slices.Delete(q.repairs, index, index+1)
+	} else if index := slices.Index(q.waiting, pair); index >= 0 {
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+	} else {
+		return nil
+	}
+	return []*missingPair{pair}
 }
 
 // checkRepairedBlob is checkStoredEntry for the blob's current entry.
