@@ -226,8 +226,9 @@ func TestFewSlowGatewaysDoNotSetTheTail(t *testing.T) {
 				m.gatewayCount, m.faultyCount = gatewayCount, faultyCount
 				result := m.runReads(t)
 				t.Logf("%+v", result)
-				require.Less(t, result.p99, 2*steady.p99)
-				require.Less(t, result.requestShare, 1.05)
+				require.Less(t, result.p99, steady.p99*3/2)
+				require.Less(t, result.requestShare, 1.02)
+				require.Less(t, result.divertedShare, 1.5*float64(faultyCount)/float64(gatewayCount))
 			})
 		}
 	}
@@ -263,9 +264,9 @@ func TestDelayAtAllGatewaysDivertsFewReads(t *testing.T) {
 			t.Run(fmt.Sprint(gatewayCount, "/", name), func(t *testing.T) {
 				result := (&fleetModel{gatewayCount: gatewayCount, faultyCount: gatewayCount, fault: fault}).runReads(t)
 				t.Logf("%+v", result)
-				require.Less(t, result.requestShare, 1.1)
+				require.Less(t, result.requestShare, 1.05)
 				require.Less(t, result.p99, modelTimeout)
-				require.Less(t, result.divertedShare, cmp.Or(map[string]float64{"busy client": 0.3}[name], 0.15))
+				require.Less(t, result.divertedShare, cmp.Or(map[string]float64{"busy client": 0.2}[name], 0.1))
 			})
 		}
 	}
