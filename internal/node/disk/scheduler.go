@@ -65,6 +65,7 @@ type Scheduler struct {
 	mutex        sync.Mutex // guards the fields below
 	waiters      []*waiter  // by priority, then by arrival
 	runningCount int
+	runningBytes int
 	urgency      float64
 	// extraConcurrency and sizeShift adapt to the duration of requests.
 	extraConcurrency, sizeShift int
@@ -80,6 +81,8 @@ type Scheduler struct {
 type waiter struct {
 	priority Priority
 	admitted chan struct{}
+	// queuedBytes is size plus the sizes of the requests that were running at the admission.
+	size, queuedBytes int
 }
 
 // RunForeground runs a request that a client waits for.
@@ -97,7 +100,7 @@ func (s *Scheduler) RunForeground(request func() error) error {
 // RunBackground runs request, which transfers size bytes, when it has its turn. It returns the error
 // of ctx if that ends first. request must not call RunBackground.
 func (s *Scheduler) RunBackground(ctx context.Context, priority Priority, size int, request func() error) error {
-	self := &waiter{priority, make(chan struct{})}
+	self := &waiter{priority: priority, admitted: make(chan struct{}), size: size}
 	s.addWaiter(self)
 	defer s.removeWaiter(self)
 	select {
@@ -111,7 +114,7 @@ func (s *Scheduler) RunBackground(ctx context.Context, priority Priority, size i
 	// A sync is slow on any disk, and so is a request that was queued deep while no client used it.
 	mayStall, startedAt := size > 0 && s.isShared(), time.Now()
 	err := request()
-	s.recordRequest(size, min(time.Since(startedAt), maxCountedDuration), mayStall)
+	s.recordRequest(size, self.queuedBytes, min(time.Since(startedAt), maxCountedDuration), mayStall)
 	return err
 }
 
@@ -190,7 +193,7 @@ func (s *Scheduler) yieldToForeground(ctx context.Context) bool {
 	}
 }
 
-func (s *Scheduler) recordRequest(size int, duration time.Duration, mayStall bool) {
+func (s *Scheduler) recordRequest(size, queuedBytes int, duration time.Duration, mayStall bool) {
 	isShared, quantum := s.isShared(), idleQuantum
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -205,8 +208,8 @@ func (s *Scheduler) recordRequest(size int, duration time.Duration, mayStall boo
 		s.idleUntil = s.finishedAt.Add(idleTime - credit)
 		quantum, s.excessTime = s.applyUrgency(urgentQuantum), max(0, duration-s.applyUrgency(urgentTolerance))
 	}
-	// Only a request near the limit tells how long the limit takes. One that ran beside others lowers their number first.
-	if limit := minRequestSize << s.sizeShift; size > limit/2 && duration > quantum*3/2 && s.runningCount <= 1 {
+	// Only a request near the limit tells how long the limit takes. Its duration may include all of queuedBytes.
+	if limit := minRequestSize << s.sizeShift; size > limit/2 && duration*time.Duration(size) > quantum*3/2*time.Duration(queuedBytes) {
 		s.sizeShift = max(s.sizeShift-1, 0)
 	} else if size > limit/2 && duration < quantum*3/4 && limit < MaxRequestSize {
 		s.sizeShift++
@@ -237,6 +240,7 @@ func (s *Scheduler) removeWaiter(removed *waiter) {
 	defer s.mutex.Unlock()
 	if wait.IsClosed(removed.admitted) {
 		s.runningCount--
+		s.runningBytes -= removed.size
 	} else {
 		s.waiters = slices.DeleteFunc(s.waiters, func(other *waiter) bool { return other == removed })
 	}
@@ -249,8 +253,10 @@ func (s *Scheduler) admitWaiters() {
 		limit = 1 + int(s.urgency*float64(s.extraConcurrency))
 	}
 	for len(s.waiters) > 0 && s.runningCount < limit {
+		s.runningCount++
+		s.runningBytes += s.waiters[0].size
+		s.waiters[0].queuedBytes = s.runningBytes
 		close(s.waiters[0].admitted)
 		s.waiters = slices.Delete(s.waiters, 0, 1)
-		s.runningCount++
 	}
 }

@@ -51,6 +51,7 @@ func runWithBackgroundLoad(t *testing.T, latency time.Duration, test func(*testi
 		cancel()
 		workers.Wait()
 		require.Zero(t, d.runningCount)
+		require.Zero(t, d.runningBytes)
 		require.Empty(t, d.waiters)
 	})
 }
@@ -163,6 +164,34 @@ func TestUrgentBackgroundOverlapsRequestsOnADiskThatServesThemTogether(t *testin
 		})
 		require.Greater(t, backgroundBytes, int64(3*requestRate))
 	})
+}
+
+// Short requests raise the concurrency again after each long one, so that no long one ends alone.
+func TestRequestSizeFallsOnASlowDiskBesideShortRequests(t *testing.T) {
+	for _, channelCount := range []int{1, 2, maxConcurrency} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &device{latency: 100 * time.Microsecond, bytesPerSecond: 20 << 20, semaphore: make(chan struct{}, channelCount)}
+			d.sizeShift = 4 // MaxRequestSize, as after the burst of a rate limit
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			var workers sync.WaitGroup
+			for index := range 16 {
+				workers.Go(func() {
+					for ctx.Err() == nil {
+						size := 4 << 10
+						if index == 0 {
+							size = d.GetRequestSize()
+						}
+						_ = d.RunBackground(ctx, Normal, size, func() error { d.serveRequest(size); return nil })
+					}
+				})
+			}
+			time.Sleep(5 * time.Second)
+			size := d.GetRequestSize()
+			workers.Wait()
+			require.Equal(t, minRequestSize, size, "with %d channels", channelCount)
+		})
+	}
 }
 
 func TestBackgroundResumesSoonAfterTheDiskHasHung(t *testing.T) {
