@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,27 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
+
+// E cannot copy the pair, so it refuses each offer of A. The mutation early-release must fail this test.
+func TestSourceKeepsAPairThatItsOwnerDoesNotConfirm(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.requireConverged(time.Minute)
+		var offerCount atomic.Int64
+		s.refuseMessages(func(m message) bool {
+			if m.method == wire.MethodConfirm && m.isFrom("A") && m.isTo("E") {
+				offerCount.Add(1)
+			}
+			return m.isTransfer()
+		})
+		s.moveSlots("A", "E")
+		s.advanceTime(time.Minute)
+		require.Positive(t, offerCount.Load(), "offers from A to E")
+		require.False(t, s.holdsPair('E', b))
+		require.True(t, s.holdsPair('A', b))
+		s.finishScript(b)
+	})
+}
 
 // A has offered its pair, which E cannot copy. An epoch starts while A is announced as the next owner of that slot.
 func TestAnnouncedSourceStaysASourceUntilItsPairsAreConfirmed(t *testing.T) {

@@ -27,6 +27,9 @@ import (
 
 const runTimeout = 5 * time.Minute
 
+// errTimeout is no evidence about the product, since the machine may be overloaded.
+var errTimeout = fmt.Errorf("the tests did not end within %v", runTimeout)
+
 // failurePattern matches the most informative line of a failed run.
 var failurePattern = regexp.MustCompile(`VIOLATION at .*|(?m:^(panic|fatal error): .*)|Error: +\t(Received unexpected error:\s+)?.*`)
 
@@ -70,27 +73,27 @@ func (c command) runCommand(ctx context.Context) error {
 		fmt.Print(output)
 		return err
 	}
-	failureCount := runSeeds(ctx, binary, c.First, c.Last)
+	failureCount, timeoutCount := runSeeds(ctx, binary, c.First, c.Last)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	fmt.Printf("%d of %d seeds failed\n", failureCount, c.Last-c.First+1)
-	if c.Mutation == "" {
-		if failureCount > 0 {
-			return errors.New("the simulation found violations")
-		}
-		return nil
-	}
-	if failureCount > 0 {
+	switch {
+	case c.Mutation == "" && failureCount > 0:
+		return errors.New("the simulation found violations")
+	case c.Mutation == "" || failureCount > timeoutCount:
 		return nil
 	}
 	// Neither a timeout nor an expected failure that the mutation makes pass has detected it.
-	output, _ := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults", "-test.run="+c.Run, "-test.failfast")
+	output, err := runTests(ctx, binary, []string{knownbug.SkipVariable + "=1"}, "-test.skip=TestRandomFaults", "-test.run="+c.Run, "-test.failfast")
 	failedTests := regexp.MustCompile(`(?m:^--- FAIL: \S+)`).FindAllString(output, -1)
-	if fmt.Println("directed tests that failed:", failedTests); len(failedTests) == 0 {
-		return fmt.Errorf("the mutation %s was not detected", c.Mutation)
+	switch fmt.Printf("directed tests that failed under %s: %v\n", c.Mutation, failedTests); {
+	case len(failedTests) > 0:
+		return nil
+	case errors.Is(err, errTimeout):
+		return fmt.Errorf("the mutation %s has no result: %w; select fewer with --run", c.Mutation, err)
 	}
-	return nil
+	return fmt.Errorf("the mutation %s was not detected", c.Mutation)
 }
 
 // buildTests returns the path of the test binary.
@@ -115,22 +118,24 @@ func buildTests(ctx context.Context, directory string, mutation []patch) (string
 	return binary, build.Run()
 }
 
-// runSeeds prints one line for each seed that fails, and returns their number.
-func runSeeds(ctx context.Context, binary string, first, last int) int64 {
-	var failureCount atomic.Int64
+// runSeeds prints one line for each seed that fails, and returns their number and that of the timeouts among them.
+func runSeeds(ctx context.Context, binary string, first, last int) (failures, timeouts int64) {
+	var failureCount, timeoutCount atomic.Int64
 	var workers errgroup.Group
 	workers.SetLimit(runtime.NumCPU())
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
 			if output, err := runSeed(ctx, binary, seed); err != nil && ctx.Err() == nil {
-				failureCount.Add(1)
+				if failureCount.Add(1); errors.Is(err, errTimeout) {
+					timeoutCount.Add(1)
+				}
 				fmt.Printf("seed %d: %v: %.300s\n", seed, err, strings.Join(strings.Fields(failurePattern.FindString(output)), " "))
 			}
 			return nil
 		})
 	}
 	_ = workers.Wait() // the workers return no errors
-	return failureCount.Load()
+	return failureCount.Load(), timeoutCount.Load()
 }
 
 func runSeed(ctx context.Context, binary string, seed int, arguments ...string) (string, error) {
@@ -140,10 +145,13 @@ func runSeed(ctx context.Context, binary string, seed int, arguments ...string) 
 }
 
 func runTests(ctx context.Context, binary string, environment []string, arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, runTimeout, errTimeout)
 	defer cancel()
 	run := exec.CommandContext(ctx, binary, arguments...)
 	run.Env = append(os.Environ(), environment...)
 	output, err := run.CombinedOutput()
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	return string(output), err
 }
