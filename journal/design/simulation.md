@@ -49,6 +49,15 @@ Three were added later, and measured at other commits:
 | `acceptance`: accept an owner without its report | 4 of 60 | 5 |
 | `voter`: make every owner the next voter | 0 of 60 | 0, until `TestOwnerThatHasNotSyncedDoesNotBecomeTheVoter` was written for it |
 
+Three rare ones were measured again before and after the tombstone floor and the new pacing of handover, with `TestRandomFaults` alone:
+
+| Removed rule | Seeds that fail at baaf5187 | At 7fe9fc10 |
+|---|---|---|
+| `early-release` | 22, 66, 78 and 80 of 1 to 150, and 13 directed tests | The same seeds, and 13 directed tests |
+| `reservation`, `pending-pair` | 0 of 200 each | 0 of 200 each |
+
+So those changes cost no coverage. But `early-release` has fallen from 11% to 3% at some earlier time, for a reason that was not looked for.
+
 The rows with no failing seed show that a large number of passing seeds says little about the quorum rules. Those rest on the directed
 tests.
 
