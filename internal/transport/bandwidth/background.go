@@ -1,7 +1,6 @@
 package bandwidth
 
 import (
-	"cmp"
 	"math"
 	"runtime"
 	"sync"
@@ -63,9 +62,6 @@ type BackgroundPacer struct {
 	// The delays are in nanoseconds.
 	reportedDelay                          ewma.DecayingValue
 	meanDelay, minMeanDelay, baselineDelay float64
-	// heldReport is the mean of the reports, which does not decay between them. The latest came at reportedAt.
-	heldReport float64
-	reportedAt time.Time
 	// rate follows the core delay slowly, and limit, which is 0 if there is none, at once. Neither is below floor. All
 	// are in bytes/s.
 	rate, limit, floor float64
@@ -88,9 +84,7 @@ func (p *BackgroundPacer) SetHandoverFloor(floor float64) {
 func (p *BackgroundPacer) AddReport(coreDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, sample := time.Now(), float64(min(coreDelay, maxReportedDelay))
-	p.reportedDelay.AddSample(now, coreDelayTimeConstant, sample, coreDelayWeight)
-	p.heldReport, p.reportedAt = ewma.UpdateMean(cmp.Or(p.heldReport, sample), sample, coreDelayWeight), now
+	p.reportedDelay.AddSample(time.Now(), coreDelayTimeConstant, float64(min(coreDelay, maxReportedDelay)), coreDelayWeight)
 }
 
 // GetCoreDelay returns the higher of this process's core delay and that of its senders.
@@ -162,19 +156,12 @@ func (p *BackgroundPacer) updateFloor(elapsed float64) {
 }
 
 func (p *BackgroundPacer) updateBaseline(now time.Time, elapsed, coreDelay float64) {
-	// A node that serves no reads knows only its senders' delay, and slow work brings too few reports for reportedDelay.
-	isStandby := p.Meter.GetDelay() < negligibleDelay
-	if isStandby && now.Sub(p.reportedAt) < baselineTime {
-		if coreDelay = p.heldReport; p.minMeanDelay < float64(negligibleDelay) && p.baselineDelay < float64(negligibleDelay) {
-			p.baselineStartedAt, p.meanDelay, p.minMeanDelay = now, coreDelay, coreDelay
-		}
-	}
 	p.meanDelay = ewma.UpdateMean(p.meanDelay, coreDelay, 1-math.Exp(-elapsed/coreDelayTimeConstant.Seconds()))
 	p.minMeanDelay = min(p.minMeanDelay, p.meanDelay)
 	switch usedRate := p.getUsedRate(now); {
 	case usedRate > minReportingRate:
 		p.baselineDelay = min(p.baselineDelay, p.meanDelay)
-	case usedRate > 1.5*p.floor && !isStandby:
+	case usedRate > 1.5*p.floor:
 	case now.Sub(p.baselineStartedAt) < baselineTime:
 		return
 	default:

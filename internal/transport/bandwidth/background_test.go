@@ -131,26 +131,3 @@ func TestLinkLimitedWorkYieldsAtOnce(t *testing.T) {
 		require.Less(t, pacer.GetLimit(), linkRate/4)
 	})
 }
-
-// Bug 5902: with one report for each call, a standby node's baseline stayed 0.
-func TestStandbyNodeLearnsTheBaselineOfItsSources(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const callSize = 200_000
-		var pacer BackgroundPacer
-		pacer.MeasureBaseline()
-		time.Sleep(time.Second)
-		countCalls := func(duration time.Duration) (callCount int) {
-			for range duration / (10 * time.Millisecond) {
-				if time.Sleep(10 * time.Millisecond); pacer.GetAdmissionDelay() == 0 {
-					pacer.AddWork(callSize, 0)
-					pacer.AddReport(3 * minTargetDelay)
-					callCount++
-				}
-			}
-			return callCount
-		}
-		require.Less(t, countCalls(5*time.Second)*callSize, int(5*minReportingRate))
-		countCalls(15 * time.Second)
-		require.Equal(t, 100, countCalls(time.Second))
-	})
-}
