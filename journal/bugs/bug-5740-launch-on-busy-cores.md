@@ -1,6 +1,6 @@
 # Bug 5740: a launch on busy cores breaks the limit of 3 again
 
-- **Status:** open, and reduced.
+- **Status:** open. [An ablation](../design/epoch-start.md) puts most of it on the start of the epoch, not on the pacer. The latest ratios are 4.27 and 3.20.
 - **Found by** `gimbal-lab bench busy-cores --duration 20s --seed 5743`, whose notice is 3 s. Each row is one run on a quiet 32-core VM, without the uncached control run.
 
   | Version | p99 and control, ms | Ratio; cold ratio | Handover in the launch's first second, MB/s |

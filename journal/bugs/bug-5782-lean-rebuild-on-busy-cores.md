@@ -1,6 +1,6 @@
 # Bug 5782: the start of a lean rebuild delays reads on busy cores
 
-- **Status:** open, but only near saturation; see the last paragraph. It is what remains of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
+- **Status:** fixed with bug 5622: one run at full size had [a ratio of 1.2](../design/epoch-start.md#result). It was what remained of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
 - **Cause.** Not isolated, but it needs the scenario's core limit, and ends within 8 s. Every node is a new owner at once, and connects to all others, so it is probably
   [bug 5622](bug-5622-rebuild-saturates-the-cores.md) for a single lost node.
 - **Test.** `TestLeanRebuildOfANodeKeepsTheLatency`, which has not been run at its scale of 0.25.

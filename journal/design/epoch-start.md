@@ -62,6 +62,29 @@ Each cell lists all quiet trials, and only the cells of one column share a VM. T
 
 That led to change 4. The scrub also ignores the cores: at 2 MiB/s on each of 165 nodes it takes 0.3 to 0.6 cores while a pass runs.
 
+## Result
+
+`a964098b` with later changes of the read path, with control runs. One run per figure, and no read failed.
+
+| Scenario, duration, corpus, seed | p99 and control, ms | Ratio (limit: 3) | Idle cores; links used, % |
+|---|---|---|---|
+| `rebuild`, 40 s, 5 GB, 5907 | 47, 22 | 1.76 and 2.45 in each 20 s | 53; 9 |
+| Lean `rebuild-node`, 30 s, 5 GB, 5908 | 27, 23 | 1.18 and 1.08 | 22; 13 |
+| `busy-cores`, the launch's 20 s, 5904 and 5910 | 98, 23; 73, 23 | **4.27; 3.20** (cold: 4.82; 3.83) | |
+| `churn`, 30 s, 2 GB, 5909 | 40, 29 | 1.49 to 1.69 by epoch | 27; 48 |
+| `no-standby`, 40 s, 4 GB, 5906 | 132, 67 | 2.40 and 1.89 | 35; **0.1** |
+| `handover-cores`, 30 s, 6 GB, 5905 | 97, 42 | 2.33 | 35; **1.2** |
+| The same, 40 s, 5911 | 47, 40 | 1.20 | 26; 25 |
+
+The last three ran beside another cluster, on separate cores. The handover of `no-standby` ended after the reads, at 67 s. No older build ran beside these rows.
+
+**What stands in the way.** `busy-cores` still exceeds its limit, and change 4 has no measurement of its own. The launch alone leaves no idle core for 0.5 s, so the rotation must cost
+almost nothing then, or small reads must go first among the crowd's. Untried: the controller hands the committee to uninvolved nodes later.
+
+At 75% load a handover can stay near the minimum rate, far from 60% of the idle cores. By the code, a standby node's baseline stays 0 and its target 1 ms, because its rare reports decay in between.
+"Let a standby node learn its baseline from rare reports" held them instead. Beside the last row it used 35% of the idle cores and 28% of the links, at a p99 of 60 ms. One pair of runs does not
+establish a gain, and its effect on a launch is unknown, so the next commit removed it.
+
 ## Leaving it to the kernel
 
 A process on 4 cores hashed on two locked threads, and woke a goroutine every millisecond that allocated 32 KiB. Eight other processes saturated the cores for half of each second. Two runs of 4 s each:

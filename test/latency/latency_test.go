@@ -18,7 +18,10 @@ import (
 	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
-const maxRatio = 3
+const (
+	maxRatio   = 3
+	noKnownBug = 0
+)
 
 // requireLatencyPromise runs a scenario, and requires each p99 ratio that it checks to be below maxRatio.
 func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
@@ -26,7 +29,9 @@ func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
 		t.Skip("GIMBAL_TEST_LATENCY is not set")
 	}
 	t.Parallel()
-	knownbug.AllowFailure(t, bugNumber)
+	if bugNumber != noKnownBug {
+		knownbug.AllowFailure(t, bugNumber)
+	}
 	directory := t.TempDir()
 	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/gimbal", "../../cmd/gimbal-lab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -78,11 +83,11 @@ func TestLaunchThroughEdgesKeepsItsLatency(t *testing.T) {
 }
 
 func TestRebuildOfAZoneKeepsTheLatency(t *testing.T) {
-	requireLatencyPromise(t, 5622, "rebuild", "--duration=40s", "--seed=5623", "--set=read_back=false")
+	requireLatencyPromise(t, noKnownBug, "rebuild", "--duration=40s", "--seed=5623", "--set=read_back=false")
 }
 
 func TestLeanRebuildOfANodeKeepsTheLatency(t *testing.T) {
-	requireLatencyPromise(t, 5782, "rebuild-node", "--duration=20s", "--seed=5784", "--set=read_back=false", "--set=cluster.layout=lean")
+	requireLatencyPromise(t, noKnownBug, "rebuild-node", "--duration=20s", "--seed=5784", "--set=read_back=false", "--set=cluster.layout=lean")
 }
 
 func TestLaunchOnBusyCoresKeepsItsLatency(t *testing.T) {
