@@ -3,6 +3,7 @@ package simulation
 import (
 	"archive/zip"
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -615,4 +616,25 @@ func TestFloorKeepsTheBlobsOfEveryFixture(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With f shards paused, a 404 needs the new owner's vote, and so waits for the verification of its old records.
+func TestFloorRule5VerificationWaitsForNoPausedPeer(t *testing.T) {
+	runFloorScript(t, func(t *testing.T, s script) {
+		s.storeBlobs(80)
+		s.passRetention()
+		s.network.SetDelay(30*time.Millisecond, 30*time.Millisecond)
+		s.getNode('A').pause()
+		s.applyChange(control.Change{Drain: getNodeIDs("C"), Activate: getNodeIDs("E"), IsForced: true})
+		s.waitUntil(time.Second, func() error {
+			if s.reader.getEpoch() != s.getLatestCommittee().Epoch {
+				return errors.New("the gateway lacks the latest committee")
+			}
+			return nil
+		})
+		startTime := time.Now()
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(s.newBlob(1)))
+		require.Less(t, time.Since(startTime), 540*time.Millisecond, "in virtual time")
+		s.getNode('A').resume()
+	})
 }

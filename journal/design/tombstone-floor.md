@@ -1,6 +1,6 @@
 # The tombstone floor
 
-Built for format 3. The model is `test/models/floor.go`, and it has had one [review](../reviews/tombstone-floor.md). [What the code changed](#what-the-code-changed) amends the rules below, and is not in the model.
+Built for format 3. The model is `test/models/floor.go`, and it has had one [review](../reviews/tombstone-floor.md), and the code a [test](../reviews/tombstone-floor-code.md). [What the code changed](#what-the-code-changed) amends the rules below, and is not in the model.
 
 With blobs deleted after 30 days, a node gains 30 million tombstones a year: 6 GB, and over 10 minutes per handover. If a node just drops one, a liar sends it the deleted record again.
 If it refuses old records instead, no new owner gets a saved blob. A record alone cannot show which of the two it is.

@@ -122,7 +122,7 @@ func (s *Syncer) findUnconfirmedPrefixes(ctx context.Context, c *committee.Commi
 		compared committee.ShardSet
 	)
 	if s.Store.GetRecordCount(partition) > merkle.MaxLeafRecords {
-		askHolders(ctx, s, round.roundPeers, func(ctx context.Context, node committee.NodeID) (unconfirmed []merkle.Prefix, isValid bool) {
+		askHolders(ctx, s, round.verifyingPeers, func(ctx context.Context, node committee.NodeID) (unconfirmed []merkle.Prefix, isValid bool) {
 			if node == s.Self {
 				return nil, false
 			}
@@ -154,7 +154,7 @@ func (s *Syncer) verifyPage(ctx context.Context, c *committee.Committee, partiti
 	}
 	having, lacking := make([]committee.ShardSet, len(records)), make([]committee.ShardSet, len(records))
 	answered, threshold, undecidedCount := round.declaredLost.Union(round.withoutVoter), s.Params.GetDecodeThreshold(), len(records)
-	askHolders(ctx, s, round.roundPeers, func(ctx context.Context, node committee.NodeID) (wire.CheckReply, bool) {
+	askHolders(ctx, s, round.verifyingPeers, func(ctx context.Context, node committee.NodeID) (wire.CheckReply, bool) {
 		reply, isValid := s.requestOldRecordCheck(ctx, c, node, partition, records)
 		return reply, isValid && (!reply.IsSynced || s.mergeOtherRecords(ctx, c, partition, round, records, reply.OtherRecords))
 	}, func(peer *roundPeer, reply wire.CheckReply) bool {

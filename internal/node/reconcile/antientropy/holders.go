@@ -36,7 +36,7 @@ func askHolders[Answer any](
 	first := max(slices.IndexFunc(peers, func(peer roundPeer) bool { return peer.node >= s.Self }), 0)
 	for _, peer := range slices.Concat(peers[first:], peers[:first]) {
 		var delay time.Duration
-		if askedShards.Count() >= s.Params.GetDecodeThreshold() {
+		if askedShards.Count() >= s.Params.GetDecodeThreshold() || peer.isSilent {
 			delay = checkHedgeDelay
 		} else if peer.node != s.Self {
 			askedShards = askedShards.Union(peer.voted)

@@ -1,6 +1,7 @@
 package antientropy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -38,6 +39,8 @@ type syncRound struct {
 	isPartial bool
 	era       blob.Era
 	catchUp   catchUpState
+	// verifyingPeers is set from catchUpVerifying on.
+	verifyingPeers *roundPeers
 
 	passCount     int
 	passFirstPoll uint64
@@ -61,6 +64,8 @@ type roundPeer struct {
 	memberIndex  int
 	owned, voted committee.ShardSet
 	isLost       bool
+	// isSilent is set only by syncRound.getVerifyingPeers.
+	isSilent bool
 	// firstShard is the lowest shard in owned or voted.
 	firstShard int
 }
@@ -142,6 +147,16 @@ func (s *syncRound) addAnswer(memberIndex int, answer indexAnswer) {
 	}
 	s.byOwner = s.byOwner.Union(accepted)
 	s.byVoter = s.byVoter.Union(accepted).Union(peer.voted)
+}
+
+// getVerifyingPeers returns a copy of the peers in which those that have not answered the round are silent.
+func (s *syncRound) getVerifyingPeers() *roundPeers {
+	result := *s.roundPeers
+	result.peers = slices.Clone(s.peers)
+	for index, lastPoll := range s.lastPolls {
+		result.peers[index].isSilent = lastPoll == 0
+	}
+	return &result
 }
 
 // advancePass ends the current exhaustive pass if every needed peer has answered in it.

@@ -265,7 +265,7 @@ func (s *Syncer) finishRounds(ctx context.Context, current *assignment.Roles) {
 		switch hasQuorum := isComplete || needsReport && round.isReportable() && !hasLostIndex; {
 		case !hasQuorum, round.catchUp == catchUpVerifying:
 		case round.catchUp == catchUpMerging:
-			round.catchUp = catchUpVerifying
+			round.catchUp, round.verifyingPeers = catchUpVerifying, round.getVerifyingPeers()
 			s.polls.Go(func() { s.runVerification(ctx, current.View.Committee, partition, round) })
 		default:
 			waitGroup.Go(func() { s.publishRound(partition, round, isComplete, needsReport) })
