@@ -19,10 +19,11 @@ No loss or revival was found within the fault model. Bugs 6120 to 6123 follow a 
 | Run, on 32 shared cores | Load | Result |
 |---|---|---|
 | `check --tombstone-retention 2m --seed 6001 --duration 10m` | 90 to 350 | Passed: 97,197 requests, up to the floor's era 29. The wiped node that lacked 316 pairs did not recur, so its cause is unknown. |
-| `f_owners_pause_in_handover`, 2m | 90 to 330 | 4 of about 28 phases refused up to 8 reads: bug 6124. |
+| `f_owners_pause_in_handover`, 2m | 90 to 330 | 4 of about 28 phases refused up to 8 reads. The one history that was kept matches bug 6124. |
 | The same, default retention | 90 to 330 | 0 of 22 |
 | The same, baaf5187 | 90 to 330 | 0 of 29 |
 | The same, either version | 350 to 550 | Both fail, with up to 229 refusals. |
+| The same, 2m, after the fix | 35 to 140 | 2 of 52, with 38 refusals each. Both preceded the first floor, while simulations saturated the cores. The lower load makes this a weak confirmation. |
 
 A deletion that races with another owner's addition, with `f` shards paused and up to 66 ms of delay, also causes a few 503s in the simulation: 26 on baaf5187, 21 in era 0 and 13 in era 1, in 48 seeds each.
 
