@@ -56,6 +56,7 @@ type fleetModel struct {
 	busyTime                    time.Duration // until which the client has work queued
 	startTime                   time.Time
 	blobs                       map[string][]byte
+	seeds                       []route.Seed
 	owners                      map[string]int
 	requestCount, divertedCount int
 }
@@ -129,25 +130,35 @@ type modelResult struct {
 	requestShare, divertedShare float64
 }
 
+// newClient starts the warm-up, and returns a routing client of m.
+func (m *fleetModel) newClient(t *testing.T) *Client {
+	m.random, m.startTime = rand.New(rand.NewPCG(1, 2)), time.Now().Add(modelWarmup)
+	m.blobs, m.owners = map[string][]byte{}, map[string]int{}
+	var urls []string
+	for index := range m.gatewayCount {
+		urls, m.seeds = append(urls, fmt.Sprint("http://g", index)), append(m.seeds, route.NewSeed(fmt.Sprint("g", index)))
+	}
+	c, err := New(Config{URL: urls[0], FallbackURLs: urls[1:], Route: true, RetryBudget: -1, HTTPClient: &http.Client{Transport: m}})
+	require.NoError(t, err)
+	return c
+}
+
+func (m *fleetModel) addBlob(number int) ID {
+	content := fmt.Append(nil, number)
+	id := ID(blob.Sum(content))
+	m.mutex.Lock()
+	m.blobs[getBlobPath(id)], m.owners[getBlobPath(id)] = content, route.NewKey(id, 0).FindOwner(m.seeds)
+	m.mutex.Unlock()
+	return id
+}
+
 func (m *fleetModel) runReads(t *testing.T) (result modelResult) {
 	synctest.Test(t, func(t *testing.T) {
-		m.random, m.startTime = rand.New(rand.NewPCG(1, 2)), time.Now().Add(modelWarmup)
-		m.blobs, m.owners = map[string][]byte{}, map[string]int{}
-		var urls []string
-		var seeds []route.Seed
-		for index := range m.gatewayCount {
-			urls, seeds = append(urls, fmt.Sprint("http://g", index)), append(seeds, route.NewSeed(fmt.Sprint("g", index)))
-		}
-		c, err := New(Config{URL: urls[0], FallbackURLs: urls[1:], Route: true, RetryBudget: -1, HTTPClient: &http.Client{Transport: m}})
-		require.NoError(t, err)
+		c := m.newClient(t)
 		var reads sync.WaitGroup
 		var latencies []time.Duration
 		for number := 0; time.Since(m.startTime) < modelDuration; number++ {
-			content := fmt.Append(nil, number)
-			id := ID(blob.Sum(content))
-			m.mutex.Lock()
-			m.blobs[getBlobPath(id)], m.owners[getBlobPath(id)] = content, route.NewKey(id, 0).FindOwner(seeds)
-			m.mutex.Unlock()
+			id := m.addBlob(number)
 			reads.Go(func() {
 				startTime, latency := time.Now(), modelTimeout
 				ctx, cancel := context.WithTimeout(context.Background(), modelTimeout)
