@@ -80,3 +80,8 @@ And at what rate does the routed tenth, whose load per VM is the full fleet's, b
 - That VM showed [bug 6061](../bugs/bug-6061-starved-gateway-stops-using-copies.md).
 - **At 1.5 times the rate, the routed tenth collapsed** within 10 s, and failed 36% of its reads. The gateway VMs were 13% idle, with 35% in the tunnels, while the node VMs were half idle. So on this network the limit is between
   80,000 and 120,000 routed reads a second, at 2.4 to 3.6 Gbit/s per VM.
+
+## The question for the second full run
+
+Copies, credit, the start of an epoch and the routing client have all changed. A tenth has 12 gateways, of which one starved VM is 8%, and its clients learn ten times as fast. Do `fleet` and `fleet-routed` now keep their "must hold"
+at full size, if the generators and gateways get the VMs with the least steal time?
