@@ -85,3 +85,42 @@ And at what rate does the routed tenth, whose load per VM is the full fleet's, b
 
 Copies, credit, the start of an epoch and the routing client have all changed. A tenth has 12 gateways, of which one starved VM is 8%, and its clients learn ten times as fast. Do `fleet` and `fleet-routed` now keep their "must hold"
 at full size, if the generators and gateways get the VMs with the least steal time?
+
+## The second table
+
+`7fe9fc10`, in the full layout, on 246 new VMs of 4 cores. Ten seconds of bursty load ranked 255 VMs by steal time: the best 120 got the gateways, and the worst 10 were left out. **That selection, and a calmer pool (3.5% of steal time against 9%),
+are part of the gain over the first table**; the tenth above has both builds on the same VMs. The limits are those of the first table. No answer was wrong.
+
+| | Limit | `fleet`, seed 28041 | Seed 28042 | `fleet-routed`, seed 28041 (void) |
+|---|---|---|---|---|
+| **Typical read:** without caches; steady; in the launch | 3.3 ms cold | 15; 12; 19 ms | 15; 11; 19 ms | 25; 15; 15 ms |
+| Its stages in the launch, ms: lag, client, gateway, **fetch**, body | | 0.7, 1.2, 0.1, **16.9**, 0.1 | 0.7, 1.2, 0.1, **16.3**, 0.1 | 0.6, 8.2, 0.1, 4.7, 1.4 |
+| The network's round trip in the launch: median, p90, slowest of 50 | 2 ms | 3.0, 7.2, 19 ms | | 3.3, 10, 71 ms |
+| **p99:** without caches; steady; in the launch | about 20 ms here | 58; 69; **99 ms** | 45; 77; **90 ms** | 116 ms; infinite; infinite |
+| **Ratio;** in the first 20 s; of cold reads then (must hold: 3) | 1 | **1.71; 2.73; 2.99** | **2.03; 2.40; 2.68** | none |
+| p99 by generator in the launch | | 76, 155, 892 ms | 69, 110, 2,537 ms | 94, 193 ms, infinite |
+| Stages of the slowest 1%, ms: lag, client, gateway, fetch, body | | 2, 25, 46, 151, 0 | 2, 98, 23, 143, 0 | 2, 402, 1, 24, 82 |
+| Failed reads: without caches; steady; in the launch (must hold: 0.01%) | 0 | 0.13%; 0.008%; **0** | 0.016%; 0.20%; **0.0013%** | 0; 7.8%; 2.1% |
+| **Phase: the controller starts the epoch** | 0.1 s | 2.7 s | 2.0 s | 5.9 s |
+| **Phase: members report the epoch** | | 2.8, 4.0, 4.0 s | 3.2, 3.2, 4.2 s | 8.0, 8.0, 8.0 s |
+| **Phase: a new owner holds its data:** first, median; finished by 45 s | 9 s | 17, 20 s; 64 of 100 | 17, 25 s; 58 of 100 | 19, 26 s; 55 of 98 |
+| Gateway VMs (median): Gimbal, generator, tunnel and other kernel work, steal, idle | | 21, 8, 34, 1, 35% | 21, 8, 34, 1, 36% | 11, 10, 38, 1, 38% |
+| Node VMs (median): Gimbal, tunnel and other kernel work, steal, idle | | 16, 21, 2, 59% | 16, 21, 2, 59% | 14, 18, 2, 65% |
+| Nodes' uplinks in use; waiting for a disk | | 30%; 0 | 30%; 0 | 21%; 0 |
+| Fetches from a whole copy | | 85% | 85% | 88% |
+| Cores of Gimbal | 16 | 183 | 183 | 119 |
+| Largest gateway beyond its cache, MiB | | 1,285 | 1,029 | 679 |
+| Storing the corpus | 5 s | 72 s | 85 s | 73 s |
+
+**`fleet` keeps every "must hold" on both seeds,** one of them by 0.01, and misses nearly all its targets. The checks count only the launch's failures; three of the four control runs would break that limit.
+
+### What stands in the way
+
+- **The typical read waits for one link.** A copy of 200 KB takes 10 ms at 160 Mbit/s, and three round trips of the network are most of the rest. It is five times the limit, by choice: slivers are faster, but their 22 messages fill the tunnels.
+  A copy in three parts with parity [would halve that wait](../design/read-cpu-fleet.md#not-built).
+- **The slowest 1% are slower machines, and those who wait for them.** The last generators are on VMs with 5 to 33% of steal time. And 92% of the background's misses are now fills, since `6e073247` no longer skips peers that are all equally slow.
+  That halves the nodes' traffic, but a read then depends on two gateways: the steady p99 is 1.2 to 1.7 times that without caches, the gateways take 86 cores instead of 58, and their memory has grown. **The fleet without fills was not run.**
+- **Both seeds have a second peak 7 to 8 s after the epoch's start.** Nodes take 40 to 50 more cores, fetches of slivers rise fivefold, and that second's p99 is 230 to 330 ms. The deferral of an epoch's work ends at about that time, which was not verified as the cause.
+- **A routed client that has saturated its own link stays in that state** ([bug 6062](../bugs/bug-6062-saturated-client-stays-overloaded.md)). In the launch, four generators had all but 17 of the failures. The other clients no longer wait for their gateways: the median
+  generator's p99 fell from 2,038 to 94 ms, and the run without caches failed no read, against 16% before. The gateway VMs' tunnels are at their limit, so a valid routed run needs separate VMs for the generators.
+- **The handover** runs at 11 of 16 Gbit/s from the sixth second to the eighteenth. Its tail is again presumed to be the slots of slow and cut-off sources.

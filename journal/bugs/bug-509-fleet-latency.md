@@ -40,3 +40,8 @@ One further run with its control runs had ratios of 2.26, 2.24 (cold) and 2.03 (
 - **Cost.** While fetches from the nodes take over a quarter of a read's remaining time, a fill at an owner that is cut off from the nodes waits 3 s, and its read gets 503 meanwhile (bug 517).
 - **Not adopted.** A hedge delay of up to 600 ms during a backlog. Alone it failed 8.4% of the reads. Together with fills that always wait 3 s, it gave a p99 of 565 ms against 605. One run each.
 - **Still open.** Fetches of `fleet` are several times faster, so its 3.08 may have another cause. Neither it nor the expected failure has run with the fix.
+
+## At `7fe9fc10`
+
+`fleet` [kept its limits on two seeds](../benchmarks/fleet-breakdown.md#the-second-table), with a worst ratio of 2.99, on VMs that were selected for little steal time. The bug stays open for that margin, and because a gateway
+whose VM is starved still refuses its reads, which failed up to 0.2% of a control run's.
