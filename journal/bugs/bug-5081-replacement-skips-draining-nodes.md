@@ -8,3 +8,7 @@
   and any such share is reported. `ineligible_reason` and the summary use one function. A rotation also waits up to 4 s for a running standby node to open its store.
 - **Rejected.** Delaying the epoch until the nodes have drained: `rotate` must start one during an unfinished handover.
 - **Tests.** `TestReplacementAwaitsDrainingNodes`, `TestReplacementReportsTheNodesThatItLacks` and `TestRotationWaitsForAStandbyNodeToOpenItsStore`.
+
+## With delegated misses
+
+The full size now keeps its limit on three seeds, with ratios of [1.55 to 2.5](../design/delegated-misses.md#result). The bug stays open for slower links: the expected failure, at a quarter of the size, had 3.2 (p99 49 ms) in one run on a shared machine.

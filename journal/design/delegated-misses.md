@@ -50,3 +50,19 @@ Slow reads of the first second, without the rotation and the slow nodes, on two 
 - **G** held new fetches back while the latest replies took over 8 ms, and released them one by one. It puts the nodes' backlog on fewer reads, which then take 100 to 180 ms. With the rotation its p99 was 61 ms against 39, since it cannot shorten a shortage of cores. Not adopted.
 - **Fills that bypass the uplink scheduler,** with no skipping, moved the queue into the kernel, where every read waits for it several times: 344 slow reads against 193, with all rates at 60%.
 - **Wrong guess:** that full links cause the hedges. In virtual time, a burst of 150% of the links causes none. They come from nodes that wait for a core.
+
+## Result
+
+`gimbal-lab bench SCENARIO --duration 20s --set settle=0s` at 5f704172, on the same kind of VM, one run per seed. That build also paces [the epoch's start](epoch-start.md), and the two gains were not separated.
+The earlier build was not rerun beside it; it had [4.58](../benchmarks/pacer-target.md) and [3.1 to 3.9](../benchmarks/edge-targets.md). No read failed.
+
+| Scenario, seed | Control; test p99, ms | Ratio | Cold ratio | Steal time, % |
+|---|---|---|---|---|
+| `gateways`, 59301 | 11.7; 29.1 | 2.50 | 2.60 | 1.4 |
+| 59302 | 11.9; 18.4 | 1.55 | 1.60 | 0.1 |
+| 59303 | 11.2; 25.3 | 2.26 | 2.35 | 0.1 |
+| `gateways-edge`, 59301 | 11.4; 18.8 | 1.64 (first 10 s: 1.87) | 1.89 | 0.2 |
+| 59302 | 11.8; 17.0 | 1.45 (first 10 s: 1.43) | 1.61 | 0.1 |
+
+The control's p99 was 9 ms on some earlier VMs, against which the worst run would be 3.2. The slowest 1% of `gateways` now spends 83 to 86% of its time in its fetch or fill, and 7 to 9% before the handler.
+What remains is presumably the first cause, which routing shares: only G put that backlog on fewer reads.
