@@ -16,10 +16,12 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Clients: verification at the speed of curl](design/clients.md)
 - [The components of a term](design/controller-components.md)
 - [Recovering a controller that cannot trust its disk](design/controller-recovery.md)
+- [The first second of a launch on limited gateway links](design/delegated-misses.md)
 - [The disk cache](design/disk-cache.md)
 - [Sharing a disk between reads and a handover](design/disk-scheduler.md)
 - [An edge, when all gateways are slow](design/edge-shared-delays.md)
 - [The nginx edge: exact expiry, and a fetch that follows the viewer](design/edge.md)
+- [The start of an epoch on busy cores](design/epoch-start.md)
 - [Expected failures that can fail](design/expected-failures.md)
 - [Fairness when a gateway's cores and memory are the limit](design/fairness.md)
 - [When a fill pays](design/fills.md)
@@ -27,6 +29,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The activation of format 3](design/format-3.md)
 - [Fitting a full node's handover into the hour](design/full-node-rotation.md)
 - [Generations after a failed deletion](design/generations.md)
+- [Ten times Vanterra's size](design/growth.md)
 - [Streaming a handover, and filling the links](design/handover-streams.md)
 - [Making a rotation invisible to reads](design/handover.md)
 - [One health verdict](design/health.md)
@@ -36,14 +39,17 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Scenarios for repair, handover, aging and uploads](design/lab-scenarios.md)
 - [The lab's links and load generator](design/lab.md)
 - [Launches of large blobs](design/large-launches.md)
+- [Multipart and large uploads](design/large-uploads.md)
 - [Lasting whole copies](design/lasting-copies.md)
 - [The lean layout](design/lean-layout.md)
 - [Process directories, enrollment and the local cluster](design/local-cluster.md)
 - [Format activation, the policy and discovery](design/membership.md)
 - [Which old programs run beside current ones](design/old-programs.md)
 - [One writer for the store, and `gimbal import`](design/one-writer-store.md)
+- [Doubling the partitions of a running cluster](design/partition-doubling.md)
 - [The planner](design/planner.md)
 - [Rare failures, and the limits that remain](design/rare-failures.md)
+- [CPU time of a routed read](design/read-cpu-fleet.md)
 - [CPU time of a cold read](design/read-cpu.md)
 - [One deadline, fair admission and paced streams](design/read-path.md)
 - [The read policy](design/read-policy.md)
@@ -64,6 +70,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Gateways report late nodes to each other](design/shared-suspicion.md)
 - [Signed tokens](design/signed-tokens.md)
 - [The seeded simulation](design/simulation.md)
+- [Sites](design/sites.md)
 - [Returning the space of released and deleted pairs](design/space-reclamation.md)
 - [Recognising the wrong disk](design/store-identity.md)
 - [The node's store](design/store.md)
@@ -72,6 +79,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Sending an upload](design/upload.md)
 - [The verifying edge](design/verifying-edge.md)
 - [Whole copies](design/whole-copies.md)
+- [Credit on paths with jitter](design/write-credit.md)
 - [Write intents](design/write-intents.md)
 
 ## Benchmarks
@@ -81,6 +89,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [What the bug fixes cost together](benchmarks/cost-of-fixes.md)
 - [The edge's targets](benchmarks/edge-targets.md)
 - [Benchmarks of the first version](benchmarks/first-benchmarks.md)
+- [Where the time of the full fleet goes](benchmarks/fleet-breakdown.md)
 - [Format 3 and the edge, beside 81d8f49](benchmarks/format-3-and-edge.md)
 - [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
 - [The first second of a launch](benchmarks/launch.md)
@@ -100,7 +109,9 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
 - [The disk cache, model-tested](reviews/disk-cache.md)
 - [The edge, model-tested](reviews/edge.md)
+- [Review of large uploads, write credit and small S3 downloads](reviews/large-uploads.md)
 - [Review of lasting whole copies (model-tested)](reviews/lasting-copies.md)
+- [Review: lean as the default layout](reviews/lean-default.md)
 - [Review of the lean layout (model-tested)](reviews/lean-layout.md)
 - [What the code assumes of its libraries](reviews/library-assumptions.md)
 - [Two suspected faults of a node](reviews/node-leads.md)
@@ -108,12 +119,17 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Checking references, health and upgrades](reviews/reference-check.md)
 - [The reproductions after the redesign](reviews/reproductions.md)
 - [The revocation feed (model-tested)](reviews/revocation-feed.md)
+- [Review of the routing client, delegated misses and early tickets](reviews/routed-reads-and-delegation.md)
 - [Routing and prewarming, model-tested](reviews/routing.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
 - [S3's write paths and HTTP layer (model-tested)](reviews/s3-writes.md)
 - [Signed tokens, takedown per owner and accounting (model-tested)](reviews/signed-tokens.md)
+- [Review of sites](reviews/sites.md)
 - [Three suspected faults of the store](reviews/store-leads.md)
+- [A test of the lifted limits](reviews/test-growth.md)
+- [Test of the tombstone floor's code (model-tested)](reviews/tombstone-floor-code.md)
+- [Review of the tombstone floor's design (model-tested)](reviews/tombstone-floor.md)
 - [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)

@@ -109,6 +109,7 @@ are part of the gain over the first table**; the tenth above has both builds on 
 | Nodes' uplinks in use; waiting for a disk | | 30%; 0 | 30%; 0 | 21%; 0 |
 | Fetches from a whole copy | | 85% | 85% | 88% |
 | Cores of Gimbal | 16 | 183 | 183 | 119 |
+| The same at 50,000 reads/s without caches: gateways, nodes | | 58, 76 | 57, 76 | 56, 73 |
 | Largest gateway beyond its cache, MiB | | 1,285 | 1,029 | 679 |
 | Storing the corpus | 5 s | 72 s | 85 s | 73 s |
 

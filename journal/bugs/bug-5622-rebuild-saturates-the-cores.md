@@ -1,6 +1,6 @@
 # Bug 5622: the start of a zone's rebuild saturates busy cores
 
-- **Status:** fixed. The causes were [bug 5900](bug-5900-all-blobs-at-risk.md) and the unpaced index sync; [the epoch's start](../design/epoch-start.md) has the measurements. The rest of this entry precedes them.
+- **Status:** open, since only one shortened run has kept the limit. The main causes were [bug 5900](bug-5900-all-blobs-at-risk.md) and the unpaced index sync; [the epoch's start](../design/epoch-start.md) has the measurements. The rest of this entry precedes them.
 - **Found by** `gimbal-lab bench rebuild`.
 - **Symptom.** With reads at 60% of 20 cores, the ratio was 33 in the first 20 s and 5.3 after that. No read failed.
 - **Cause.** Not isolated. The cores are full for 3 s while repair is at its minimum rate, probably with the index syncs and handshakes of 132 new owners.
