@@ -3,7 +3,7 @@
 - **Status:** open, and improved with bug 5622: one run at full size had [a ratio of 1.2](../design/epoch-start.md#result). It was what remained of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
 - **Cause.** Not isolated, but it needs the scenario's core limit, and ends within 8 s. Every node is a new owner at once, and connects to all others, so it is probably
   [bug 5622](bug-5622-rebuild-saturates-the-cores.md) for a single lost node.
-- **Test.** `TestLeanRebuildOfANodeKeepsTheLatency`. At its scale of 0.25, beside the seven other scenarios of `test/latency`, it had a ratio of 6.4 at `38c63f8c`.
+- **Test.** `TestLeanRebuildOfANodeKeepsTheLatency`. At its scale of 0.25, beside the seven other scenarios of `test/latency`, it had a ratio of 6.4 at `38c63f8c`, with a load average above 300.
 
 Each row is one run of `bench rebuild-node --scale 0.3 --duration 20s` with 1.8 GB of content, on a shared machine with a load of 60 to 150. Reads took about 60% of the 6 cores.
 
