@@ -125,3 +125,13 @@ are part of the gain over the first table**; the tenth above has both builds on 
 - **A routed client that has saturated its own link stays in that state** ([bug 6062](../bugs/bug-6062-saturated-client-stays-overloaded.md)). In the launch, four generators had all but 17 of the failures. The other clients no longer wait for their gateways: the median
   generator's p99 fell from 2,038 to 94 ms, and the run without caches failed no read, against 16% before. The gateway VMs' tunnels are at their limit, so a valid routed run needs separate VMs for the generators.
 - **The handover** runs at 11 of 16 Gbit/s from the sixth second to the eighteenth. Its tail is again presumed to be the slots of slow and cut-off sources.
+
+## `launch` on one machine
+
+`bench launch --duration 24s --set settle=0s`, seeds 28051 to 28053, with the builds alternating on a quiet machine of 32 cores. **The changes above neither help nor harm it:** its links of 50 Mbit/s use no copies, and it has spare cores.
+
+| | `baaf5187` | `7a77eea4` |
+|---|---|---|
+| p99 in the control run; in the launch, ms | 23.4, 21.2, 20.5; 32.5, 28.8, 28.0 | 22.0, 21.4, 20.8; 30.6, 30.6, 26.6 |
+| Ratio (target: 1.2) | 1.39, 1.36, 1.36 | 1.39, 1.43, 1.28 |
+| Handover, Mbit/s | 385, 383, 369 | 383, 380, 368 |

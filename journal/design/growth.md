@@ -78,6 +78,14 @@ The other calls are 1,000 a second from 2,000 edges, and about 900 from the coll
 One run of `gimbal-lab soak --nodes 10 --rotations 70 --epoch 10s --deletions 10` took 12 minutes, on a draft of the tombstone floor. None of 36,947 reads, 7,792 uploads and 7,084 deletions failed, and every trend was flat.
 The index stayed at 2,100 to 2,200 records. A node's memory grew most, by 9%, from 90 to 99 MiB, and was still rising. Expired records stay for 7 days, so the soak subtracts them.
 
+## The hour-long soak
+
+`gimbal-lab soak --seed 28031` at `6e073247`, once, on a machine whose load average fell from over 200 to under 20 halfway, with later peaks. **It failed:** 9 of 223,958 reads got 503, in four bursts that coincided with that other load,
+and a node's descriptors rose from 117 to 182 and its goroutines from 138 to 202. None of 75,841 uploads and 72,227 deletions failed. The index stayed at 4,100 to 5,000 records, and the gateways and the controller were flat. A node's memory rose by 6%.
+
+The descriptors probably follow the handover's rate, which rose tenfold with the free cores: a fast handover opens up to 8 connections to a source, which stay for 5 minutes. In a new cluster on the calm machine, three nodes
+reached 157 to 183 descriptors within 3 minutes, with at most 6 connections per peer, and had about as many a minute later. An hour on a quiet machine has not been run.
+
 ## What stops it next
 
 In the order in which a growing cluster would meet them. Only the sizes of documents are measured.
