@@ -84,7 +84,8 @@ type connectionState struct {
 	// era is the result of GetEra.
 	era atomic.Uint32
 	// router is nil with a single URL.
-	router *router
+	router      *router
+	readLimiter readLimiter
 }
 
 // New validates config and returns a client. It sends no request.

@@ -58,7 +58,7 @@ var errorsByCode = map[string]error{
 
 const maxErrorBodySize = 4 << 10
 
-// StatusError is an HTTP error response.
+// StatusError is an HTTP error response. A client whose reads time out also refuses new ones with the code overloaded.
 type StatusError struct {
 	StatusCode int `json:"-"`
 	// Code and Message are empty if the response has no JSON body, as for a HEAD request.
@@ -71,9 +71,14 @@ type StatusError struct {
 
 	reservation string
 	era         uint32
+	// isLocal means that the client has refused to send the request, and isFinal that it does not retry it.
+	isLocal, isFinal bool
 }
 
 func (e *StatusError) Error() string {
+	if e.isLocal {
+		return e.Message
+	}
 	text := fmt.Sprintf("gateway answered %d %s", e.StatusCode, http.StatusText(e.StatusCode))
 	if e.Message == "" {
 		return text

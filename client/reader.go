@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/blob"
@@ -38,6 +39,11 @@ type RangeReader struct {
 	hasChecksums, isClosed bool
 	// resumeOffset is the offset after the latest errGatewayLeft.
 	resumeOffset int64
+	// permit is that of the attempt that opened the reader. It ends at the offset permitEnd.
+	permit    *readPermit
+	permitEnd int64
+	// callerTimeout is the time from OpenRange to the deadline of ctx, or 0.
+	callerTimeout time.Duration
 }
 
 // OpenRange starts to read length bytes from offset, or fewer if the blob ends sooner. It returns once a gateway
@@ -52,13 +58,16 @@ func (c *Client) OpenRange(ctx context.Context, id ID, offset, length int64, lis
 	}
 	settings := applyOptions(list)
 	r := &RangeReader{
-		Info: Info{ID: id, Size: -1}, ctx: ctx, client: c, offset: offset, end: ToEnd,
+		Info: Info{ID: id, Size: -1}, ctx: ctx, client: c, offset: offset, end: ToEnd, permitEnd: offset + maxBufferedSize,
 		request: newReadRequest(http.MethodGet, id, settings), hasChecksums: settings.hasChecksums,
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		r.callerTimeout = time.Until(deadline)
 	}
 	if length != ToEnd {
 		r.end = offset + min(length, blob.MaxSize)
 	}
-	if err := c.retryAttempts(ctx, &r.request, r.openBody); err != nil {
+	if err := c.retryAttempts(ctx, &r.request, r.openFirstBody); err != nil {
 		return nil, fmt.Errorf("get %s: %w", id, err)
 	}
 	return r, nil
@@ -72,6 +81,7 @@ func (r *RangeReader) Read(buffer []byte) (count int, err error) {
 	if r.offset == r.end {
 		return 0, io.EOF
 	}
+	r.permit.beginWait(r.ctx)
 	err = r.client.retryAttempts(r.ctx, &r.request, func(baseURL string) (err error) {
 		for {
 			if r.body == nil {
@@ -85,6 +95,7 @@ func (r *RangeReader) Read(buffer []byte) (count int, err error) {
 			r.updateSilenceBackoff()
 		}
 	})
+	r.permit.endWait(r.ctx, err, r.offset == r.end || r.offset >= r.permitEnd)
 	if errors.Is(err, ErrRangeNotSatisfiable) && r.Info.Size < 0 {
 		r.end = r.offset // A response without a length had already sent the last byte of the blob.
 		return 0, io.EOF
@@ -115,6 +126,15 @@ func (r *RangeReader) closeBody() {
 		_ = r.body.Close() // Nothing was written to it.
 		r.body = nil
 	}
+}
+
+// openFirstBody is openBody under the client's limit on reads. A read that has begun is never refused.
+func (r *RangeReader) openFirstBody(baseURL string) (err error) {
+	if r.permit, err = r.client.readLimiter.acquirePermit(r.ctx, r.callerTimeout); err == nil {
+		err = r.openBody(baseURL)
+		r.permit.endWait(r.ctx, err, r.offset == r.end)
+	}
+	return err
 }
 
 // openBody makes one attempt to request the rest of the range.

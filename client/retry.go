@@ -77,7 +77,8 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 
 func (c *Client) isRetryable(err error, attemptCount int) bool {
 	if _, isNetwork := errors.AsType[networkError](err); !isNetwork {
-		return errors.Is(err, ErrUnavailable)
+		refusal, isRefusal := errors.AsType[*StatusError](err)
+		return errors.Is(err, ErrUnavailable) && (!isRefusal || !refusal.isFinal)
 	}
 	operation, isOperation := errors.AsType[*net.OpError](err)
 	isInitialDial := isOperation && operation.Op == "dial" && !c.hasConnected.Load() && !c.config.RetriesInitialDial

@@ -56,21 +56,39 @@ func runRetryLayers(ctx context.Context, tasks *sync.WaitGroup, layerCount int, 
 	return err
 }
 
-// requireRecoveryAfterPause requires that 99% of the reads succeed from recoveryDeadline on. An attempt beyond
-// maxOpenCount is not sent, and fails after rejectionDelay.
-func requireRecoveryAfterPause(t *testing.T, maxOpenCount int64, rejectionDelay time.Duration) {
+func TestClientRecoversFromAPauseUnderBlindRetries(t *testing.T) {
+	t.Run("without retries", func(t *testing.T) { requireRecoveryAfterPause(t, -1, 0) })
+	t.Run("with retries", func(t *testing.T) { requireRecoveryAfterPause(t, DefaultRetryBudget, 0) })
+}
+
+// On cores, unlike on a link, the 27 attempts of a refused read cost more than the read.
+func TestClientThatIsShortOfCoresRecoversFromAPause(t *testing.T) {
+	knownbug.ExpectFailure(t, 6320)
+	requireRecoveryAfterPause(t, -1, time.Second/overloadReadRate/15)
+}
+
+// requireRecoveryAfterPause requires that 99% of the reads succeed from recoveryDeadline on. As in the lab, an attempt beyond
+// maxOpenCount times out unsent. Each attempt, sent or not, takes attemptCost of the resource that serves the reads.
+func requireRecoveryAfterPause(t *testing.T, retryBudget, attemptCost time.Duration) {
+	const maxOpenCount = 2000
 	synctest.Test(t, func(t *testing.T) {
 		m := &fleetModel{gatewayCount: 8, faultyCount: 8, fault: pauseBusyClient}
 		c := m.newClient(t)
+		c.config.RetryBudget = retryBudget
 		ctx, cancel := context.WithCancel(t.Context())
 		var tasks sync.WaitGroup
 		var openCount, readCount, successCount atomic.Int64
 		for number := 0; time.Since(m.startTime) < recoveryDeadline+time.Second+modelTimeout; number++ {
 			id, elapsed := m.addBlob(number), time.Since(m.startTime)
 			sendAttempt := func() error {
+				if attemptCost > 0 {
+					m.mutex.Lock()
+					m.busyTime = max(m.busyTime, time.Since(m.startTime)) + attemptCost
+					m.mutex.Unlock()
+				}
 				if openCount.Add(1) > maxOpenCount {
 					openCount.Add(-1)
-					wait.Sleep(ctx, rejectionDelay)
+					wait.Sleep(ctx, modelTimeout)
 					return errors.New("openCount exceeds maxOpenCount")
 				}
 				defer openCount.Add(-1)
@@ -95,15 +113,4 @@ func requireRecoveryAfterPause(t *testing.T, maxOpenCount int64, rejectionDelay 
 		time.Sleep(probeTimeout)
 		require.Greater(t, successCount.Load(), readCount.Load()*99/100, "successful reads of %d after recoveryDeadline", readCount.Load())
 	})
-}
-
-// The lab's load generator lets attempts beyond its limit time out unsent.
-func TestClientRecoversFromAPauseUnderBlindRetries(t *testing.T) {
-	knownbug.ExpectFailure(t, 6062)
-	requireRecoveryAfterPause(t, 2000, modelTimeout)
-}
-
-// This is the workaround of bug 6062.
-func TestClientWithALimitOnOpenReadsRecoversFromAPause(t *testing.T) {
-	requireRecoveryAfterPause(t, 50, 0)
 }

@@ -133,7 +133,7 @@ paths:
       summary: Delete a reference
       description: >-
         Every gateway stops serving a blob within 60 s of losing its last reference. The answer is 404 only if the
-        reference never existed, or expired over 7 days ago and its record is gone.
+        reference never existed, or the nodes have dropped its record after the retention (promises.md).
       security: *token
       parameters:
         - *reference

@@ -16,6 +16,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Clients: verification at the speed of curl](design/clients.md)
 - [The components of a term](design/controller-components.md)
 - [Recovering a controller that cannot trust its disk](design/controller-recovery.md)
+- [Copies before fills](design/copies-before-fills.md)
 - [The first second of a launch on limited gateway links](design/delegated-misses.md)
 - [The disk cache](design/disk-cache.md)
 - [Sharing a disk between reads and a handover](design/disk-scheduler.md)
@@ -46,6 +47,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Format activation, the policy and discovery](design/membership.md)
 - [Which old programs run beside current ones](design/old-programs.md)
 - [One writer for the store, and `gimbal import`](design/one-writer-store.md)
+- [A process that is short of cores or link](design/overload.md)
 - [Doubling the partitions of a running cluster](design/partition-doubling.md)
 - [The planner](design/planner.md)
 - [Rare failures, and the limits that remain](design/rare-failures.md)
@@ -85,18 +87,22 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 ## Benchmarks
 
 - [The baseline](benchmarks/baseline.md)
+- [Benchmarks of d074020](benchmarks/benchmarks-d074020.md)
 - [A launch on busy cores](benchmarks/busy-cores.md)
 - [What the bug fixes cost together](benchmarks/cost-of-fixes.md)
 - [The edge's targets](benchmarks/edge-targets.md)
 - [Benchmarks of the first version](benchmarks/first-benchmarks.md)
 - [Where the time of the full fleet goes](benchmarks/fleet-breakdown.md)
 - [Format 3 and the edge, beside 81d8f49](benchmarks/format-3-and-edge.md)
+- [The fourth benchmarks](benchmarks/fourth-benchmarks.md)
 - [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
 - [The first second of a launch](benchmarks/launch.md)
 - [The launch's tail after the background pacer](benchmarks/pacer-target.md)
 - [1,000 nodes and 80,000 reads a second](benchmarks/scale.md)
 - [Benchmarks after the read path's redesign](benchmarks/second-benchmarks.md)
 - [Benchmarks before deferral held requests back](benchmarks/third-benchmarks.md)
+- [Where the missed upload targets spend their time, at ae5a767f](benchmarks/upload-floors.md)
+- [Uploads, sites, the edge and an aged index at 310cdd06](benchmarks/uploads-sites-and-age.md)
 
 ## Reviews
 
@@ -109,13 +115,16 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
 - [The disk cache, model-tested](reviews/disk-cache.md)
 - [The edge, model-tested](reviews/edge.md)
+- [Independent check of the promises](reviews/independent-check.md)
 - [Review of large uploads, write credit and small S3 downloads](reviews/large-uploads.md)
 - [Review of lasting whole copies (model-tested)](reviews/lasting-copies.md)
 - [Review: lean as the default layout](reviews/lean-default.md)
 - [Review of the lean layout (model-tested)](reviews/lean-layout.md)
+- [Leased fills, cache aging, pacing and long outages](reviews/leased-fills-and-long-outages.md)
 - [What the code assumes of its libraries](reviews/library-assumptions.md)
 - [Two suspected faults of a node](reviews/node-leads.md)
 - [The one-writer store and `gimbal import` (model-tested)](reviews/one-writer-store.md)
+- [Test of the client's read limit, delayed refusals, the policy's age and commits during planning](reviews/overload-and-policy-age.md)
 - [Checking references, health and upgrades](reviews/reference-check.md)
 - [The reproductions after the redesign](reviews/reproductions.md)
 - [The revocation feed (model-tested)](reviews/revocation-feed.md)
@@ -128,7 +137,9 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of sites](reviews/sites.md)
 - [Three suspected faults of the store](reviews/store-leads.md)
 - [A test of the lifted limits](reviews/test-growth.md)
+- [Third test of the tombstone floor (model-tested)](reviews/tombstone-floor-archives.md)
 - [Test of the tombstone floor's code (model-tested)](reviews/tombstone-floor-code.md)
+- [Second test of the tombstone floor (model-tested)](reviews/tombstone-floor-loss.md)
 - [Review of the tombstone floor's design (model-tested)](reviews/tombstone-floor.md)
 - [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)

@@ -200,13 +200,14 @@ func TestHostsPlayTheirPartsAndMerge(t *testing.T) {
 	t.Parallel()
 	networktest.RequireNamespaces(t)
 	requireProgram(t, "nft")
-	machines, err := network.New(network.Config{HostCount: 3, Subnet: 1})
+	machines, err := network.New(network.Config{HostCount: 4, Subnet: 1})
 	require.NoError(t, err)
 	defer machines.Close()
 	template := t.TempDir()
 	shared := []string{"testdata/faults.yaml", "--set", "events=[{action: replace, at: 0s, share: 0.15}, {action: cut_off, at: 2s, share: 0.5}]",
-		"--set=retries={layers: 1, attempts: 1}", "--set=settle=0s", "--set=read_back=false", "--duration=3s",
-		"--hosts", fmt.Sprintf("%s=controller,%s,%s=node+load", machines.Hosts[0].Address, machines.Hosts[1].Address, machines.Hosts[2].Address)}
+		"--set=retries={layers: 1, attempts: 1, routing: owner}", "--set=settle=0s", "--set=read_back=false", "--duration=3s",
+		"--hosts", fmt.Sprintf("%s=controller,%s=gateway+node,%s=node,%s=load",
+			machines.Hosts[0].Address, machines.Hosts[1].Address, machines.Hosts[2].Address, machines.Hosts[3].Address)}
 	runLab(t, template, append([]string{"prepare"}, shared...)...)
 
 	var results []string
@@ -224,10 +225,11 @@ func TestHostsPlayTheirPartsAndMerge(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	merged := decodeReport(t, runLab(t, template, "merge", "--json", results[0], results[1], results[2]))
+	merged := decodeReport(t, runLab(t, template, "merge", "--json", results[0], results[1], results[2], results[3]))
 	require.Contains(t, fmt.Sprint(merged.Runs), "{node 8}")
+	require.Positive(t, merged.Metrics["reads_per_second"])
 	require.Regexp(t, "cut_off on (n0 n2 n4 n6|n1 n3 n5 n7)", fmt.Sprint(merged.Events))
-	require.Contains(t, runLab(t, template, "merge", results[1]), "results of 1 of 3 hosts")
+	require.Contains(t, runLab(t, template, "merge", results[1]), "results of 1 of 4 hosts")
 }
 
 func TestPeersComparesCachedReadsWithNginx(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/filelock"
 	"github.com/vanterra/gimbal/internal/clientcli"
 	"github.com/vanterra/gimbal/internal/cluster/s3settings"
 	"github.com/vanterra/gimbal/internal/s3"
@@ -67,7 +68,7 @@ func (l *localCluster) close() {
 
 // lockCatalog takes or converts the lock. mode is syscall.LOCK_SH or syscall.LOCK_EX.
 func (l *localCluster) lockCatalog(mode int) error {
-	err := syscall.Flock(int(l.file.Fd()), mode|syscall.LOCK_NB)
+	err := filelock.Lock(l.file, mode, filelock.ExitTimeout)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("another gimbal-s3 is serving or restoring %s: stop it first", l.getPath(s3settings.CatalogPath))
 	}

@@ -96,7 +96,9 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		err = t.changes.waitForLossDelivery(ctx, recovering)
 	}
 	if err == nil {
-		err = t.commitState(func(next *snapshot) error { return t.changes.queueChange(next, change) })
+		err = t.commitState(func(next *snapshot) error {
+			return t.runPlanner(next, func() error { return t.changes.queueChange(next, change) })
+		})
 	}
 	if len(change.DeclareLost) > 0 && (errors.Is(err, ErrInvalid) || errors.Is(err, identity.ErrRevoked)) {
 		t.cancel(errLossRefused)

@@ -105,16 +105,6 @@ func (v *clusterView) getForgottenNodesLocked() []committee.NodeID {
 	})
 }
 
-// getReturnedNodesLocked returns the lost nodes that run, and keep pairs of which the owners have no record.
-func (v *clusterView) getReturnedNodesLocked() (nodes []committee.NodeID) {
-	for _, member := range v.current.getMembers() {
-		if s := v.getNodeSessionLocked(member.ID); member.Lost && s != nil && !s.isDown() && s.report.HasUnknownRecord {
-			nodes = append(nodes, member.ID)
-		}
-	}
-	return nodes
-}
-
 // hasUnseenProcessLocked reports whether a member or an enrolled gateway has no session. It requires a committee.
 func (v *clusterView) hasUnseenProcessLocked() bool {
 	isNodeUnseen := func(member committee.Member) bool { return !member.Lost && v.getNodeSessionLocked(member.ID) == nil }

@@ -56,7 +56,11 @@ func (e *epochStarter) startEpoch(epoch uint64) error {
 		if !next.isRecovered || next.reservedEpoch != epoch || !next.hasReservation() {
 			return nil
 		}
-		plan, err := e.prepareEpoch(next, e.config.Now())
+		var plan *planner.PlanResult
+		err := e.runPlanner(next, func() (err error) {
+			plan, err = e.prepareEpoch(next, e.config.Now())
+			return err
+		})
 		if err != nil {
 			return err
 		}

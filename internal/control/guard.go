@@ -103,17 +103,10 @@ func (g *changeGuard) guardChange(next *snapshot, change Change, plan epochPlan)
 	return nil
 }
 
-// checkForgottenNodes refuses to enroll a node with the records of a lost epoch, which could override later deletions. It also
-// refuses to end the loss of a node that would then delete blobs of which it may have the only pairs.
+// checkForgottenNodes refuses to enroll a node with the records of a lost epoch, which could override later deletions.
 func (g *changeGuard) checkForgottenNodes(change Change) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, node := range g.getReturnedNodesLocked() {
-		if slices.Contains(change.Activate, node) {
-			return fmt.Errorf("node %s would delete blobs that the cluster may have lost: stop it, run 'gimbal import --restore' "+
-				"on its data directory, and start it on an empty one", node)
-		}
-	}
 	for _, added := range change.AddNodes {
 		if slices.Contains(g.getForgottenNodesLocked(), added.ID) {
 			return fmt.Errorf("node %s holds data that may revive deleted blobs: stop it, run 'gimbal import --restore' "+

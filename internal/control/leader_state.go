@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -33,6 +32,8 @@ type leaderState struct {
 	// stepDue wakes term.run before its next tick.
 	stepDue chan struct{}
 
+	// editSemaphore serialises commitState, and is acquired before commitSemaphore.
+	editSemaphore chan struct{}
 	// commitSemaphore serialises commits and guards storeVersion.
 	commitSemaphore chan struct{}
 	storeVersion    int64
@@ -53,6 +54,7 @@ func loadLeaderState(ctx context.Context, config Config) (*leaderState, error) {
 		editor:            &stateEditor{config: config},
 		publicKey:         config.ClusterKey.Public().(ed25519.PublicKey),
 		stepDue:           make(chan struct{}, 1),
+		editSemaphore:     make(chan struct{}, 1),
 		commitSemaphore:   make(chan struct{}, 1),
 		mergeSemaphore:    make(chan struct{}, 1),
 		mergedCheckpoints: map[blob.Hash]bool{},
@@ -81,53 +83,6 @@ func loadLeaderState(ctx context.Context, config Config) (*leaderState, error) {
 
 func (l *leaderState) requestStep() {
 	wait.SendSignal(l.stepDue)
-}
-
-// commitState lets edit modify a copy of the current snapshot, stores the result and then publishes it.
-// edit runs without the mutex, and no other commit intervenes. A store failure ends the term.
-func (l *leaderState) commitState(edit func(next *snapshot) error) error {
-	l.commitSemaphore <- struct{}{}
-	defer func() { <-l.commitSemaphore }()
-	if l.ctx.Err() != nil {
-		return errNotLeader
-	}
-	l.mutex.Lock()
-	previous := l.current
-	isEpochCheckpointed := l.replication.checkpointed != nil && l.replication.checkpointed.committee == previous.committee
-	l.mutex.Unlock()
-
-	next := previous.clone()
-	if err := edit(next); err != nil {
-		return err
-	}
-	l.editor.publishAdmins(next)
-	next.signCheckpoint(l.config.ClusterKey)
-	isUnchanged := next.checkpointHash == previous.checkpointHash && bytes.Equal(next.documents.Policy, previous.documents.Policy)
-	if isUnchanged && next.isRecovered == previous.isRecovered {
-		return nil
-	}
-	// During recovery the revision stays that of the newest checkpoint found.
-	if next.isRecovered {
-		if isEpochCheckpointed && next.committee == previous.committee {
-			next.PreviousReplicas = nil
-		}
-		next.revision++
-		next.signCheckpoint(l.config.ClusterKey)
-	}
-
-	ctx, cancel := context.WithTimeout(l.ctx, storeTimeout)
-	defer cancel()
-	version, err := l.config.StateStore.CompareAndSwap(ctx, l.storeVersion, codec.Marshal(next.documents))
-	if err != nil {
-		err = fmt.Errorf("%w: store the state: %w", ErrUnavailable, err)
-		l.cancel(err)
-		return err
-	}
-	l.storeVersion, next.policyHistory = version, previous.policyHistory.WithPolicy(next.documents.Policy)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.publishLocked(next)
-	return nil
 }
 
 func (l *leaderState) publishLocked(next *snapshot) {

@@ -169,7 +169,7 @@ func (v *clusterView) buildHealthInput(observed observation) health.Input {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	input.EpochAge, input.Gateways = time.Since(v.epochSeenAt), v.describeGatewaysLocked(observed.snapshot)
-	input.ForgottenNodes, input.ReturnedNodes = v.getForgottenNodesLocked(), v.getReturnedNodesLocked()
+	input.ForgottenNodes = v.getForgottenNodesLocked()
 	start := observed.getEpochStart()
 	input.IntactSlots = start.selectIntactSlots(observed)
 	for id, node := range observed.nodes {

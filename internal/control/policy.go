@@ -99,7 +99,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 		err = t.getSnapshot().checkRevocableCaller(ctx, "block blobs and revoke tokens")
 	}
 	if err == nil {
-		err = t.commitState(func(next *snapshot) error { return t.policy.editPolicy(next, change) })
+		err = t.commitPolicy(func(next *snapshot) error { return t.policy.editPolicy(next, change) })
 	}
 	if err != nil {
 		return PolicyListing{}, err

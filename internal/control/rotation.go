@@ -86,7 +86,9 @@ func (c *Controller) admitRotation(ctx context.Context, request RotateRequest) (
 func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) (RotateResult, error) {
 	t, requested, err := c.admitRotation(ctx, request)
 	if err == nil {
-		err = t.commitState(func(next *snapshot) error { return t.scheduler.queueRotation(next, requested) })
+		err = t.commitState(func(next *snapshot) error {
+			return t.runPlanner(next, func() error { return t.scheduler.queueRotation(next, requested) })
+		})
 	}
 	if err != nil {
 		return RotateResult{}, err

@@ -132,10 +132,12 @@ func (r *rotationScheduler) announceScheduledRotation(current *snapshot) error {
 		if !next.Rotation.isScheduled() {
 			return nil
 		}
-		if plan, err := r.planner.planEpoch(next, next.Rotation); err == nil && len(plan.Moves) > 0 {
-			next.Rotation.setAnnouncement(plan)
-		}
-		return nil
+		return r.runPlanner(next, func() error {
+			if plan, err := r.planner.planEpoch(next, next.Rotation); err == nil && len(plan.Moves) > 0 {
+				next.Rotation.setAnnouncement(plan)
+			}
+			return nil
+		})
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/base/filelock"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/node/store"
@@ -26,8 +27,6 @@ const (
 	storeDirectory      = "store"
 	// counterFile, in a node's identity directory, holds the copy of its store's counters.
 	counterFile = "store-counters"
-	// lockTimeout covers the exit of a predecessor that was killed a moment ago.
-	lockTimeout = 2 * time.Second
 )
 
 // LockDirectory takes the exclusive lock of directory, waiting up to timeout for its holder to exit.
@@ -41,16 +40,11 @@ func LockDirectory(directory string, timeout time.Duration) (io.Closer, error) {
 
 // lockOpenFile closes file if it cannot lock it.
 func lockOpenFile(file *os.File, directory string, timeout time.Duration) error {
-	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
-		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			file.Close()
-			return fmt.Errorf("%s is in use: another gimbal process is already running there (%w)", directory, err)
-		}
+	if err := filelock.Lock(file, syscall.LOCK_EX, timeout); err != nil {
+		file.Close()
+		return fmt.Errorf("%s is in use: another gimbal process is already running there (%w)", directory, err)
 	}
+	return nil
 }
 
 // directoryLocks are held while a process runs.
@@ -66,7 +60,7 @@ func (l directoryLocks) release() {
 func (l *directoryLocks) addLock(directory string) error {
 	file, err := os.Open(directory)
 	if err == nil {
-		err = lockOpenFile(file, directory, lockTimeout)
+		err = lockOpenFile(file, directory, filelock.ExitTimeout)
 	}
 	if err == nil {
 		*l = append(*l, file)
@@ -88,7 +82,7 @@ func claimDirectories(self *identity.Identity, directory, dataDirectory string, 
 	if err := durable.CreateDirectory(vfs.Default, dataDirectory); err != nil && !fileExists(dataDirectory) {
 		return locks, err
 	}
-	lock, err := LockDirectory(directory, lockTimeout)
+	lock, err := LockDirectory(directory, filelock.ExitTimeout)
 	if err != nil {
 		return locks, err
 	}

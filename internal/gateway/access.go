@@ -69,9 +69,14 @@ func canReadAndWrite(c *caller) bool { return canRead(c) && canWrite(c) }
 func canDelete(c *caller) bool       { return c.CanDelete || c.IsS3Service }
 func canDeleteAll(c *caller) bool    { return c.CanDeleteAll }
 
-// getCredentials prefers the token of a signed path to the header.
+// getCredentials is selectCredentials for a request that a mux has matched.
 func getCredentials(w *responseWriter, r *http.Request) credentials {
-	presented := credentials{secret: r.PathValue("token"), owners: r.Header[ownerHeader], client: w.clientAddress, connection: r.RemoteAddr}
+	return selectCredentials(w, r, r.PathValue("token"))
+}
+
+// selectCredentials prefers pathToken, which is empty unless the path is signed, to the header.
+func selectCredentials(w *responseWriter, r *http.Request, pathToken string) credentials {
+	presented := credentials{secret: pathToken, owners: r.Header[ownerHeader], client: w.clientAddress, connection: r.RemoteAddr}
 	if presented.isInPath = presented.secret != ""; !presented.isInPath {
 		presented.secret, presented.requestID = parseBearerToken(r.Header.Get("Authorization")), r.Header.Get(requestIDHeader)
 	}
@@ -93,6 +98,8 @@ func (g *Gateway) authenticateRequest(w *responseWriter, presented credentials) 
 	switch {
 	case presented.secret == "":
 		return nil
+	case g.isPolicyOutdated():
+		return errNoPolicy
 	case presented.isInPath || signedtoken.HasTokenSyntax(presented.secret):
 		if sender.signed, err = g.verifySignedToken(w.clientContext, presented); err == nil {
 			sender.Owner, sender.CanDelete = sender.signed.Owner, sender.hasScope(signedtoken.ScopeDelete)
@@ -190,6 +197,12 @@ func (g *Gateway) checkBlocklist(id blob.ID) error {
 		return errNoPolicy
 	case blocklist.IsBlocked(id):
 		return errBlocked
+	case g.isPolicyOutdated():
+		return errNoPolicy
 	}
 	return nil
+}
+
+func (g *Gateway) isPolicyOutdated() bool {
+	return g.config.IsPolicyOutdated != nil && g.config.IsPolicyOutdated()
 }

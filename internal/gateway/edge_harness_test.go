@@ -119,8 +119,10 @@ func (g *edgeGroup) addGateway(id string) {
 func (g *edgeGroup) startEdge() {
 	self := identity.Peer{Role: identity.RoleEdge, ID: "e0"}
 	agent, endpoint := g.newAgent(g.edgeDisk, self), rpc.NewEndpoint(rpc.Config{Network: g.network.NewHost(self)})
-	upstream := edge.New(edge.Config{Endpoint: endpoint, Agent: agent, Controller: g, FS: g.edgeDisk, DirectoryPath: "membership/gateways"})
 	config, registry := g.edgeConfig, prometheus.NewRegistry()
+	upstream := edge.New(edge.Config{
+		Endpoint: endpoint, Agent: agent, Controller: g, FS: g.edgeDisk, DirectoryPath: "membership/gateways", Registerer: registry,
+	})
 	config.Upstream, config.Authorizer, config.GetCommittee, config.Registerer = upstream, agent, agent.GetCommittee, registry
 	config.Issuers = agent
 	handler := New(config)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -95,7 +97,7 @@ func TestQueuedMissesDelayNoReadThatAGatewayHasCached(t *testing.T) {
 		g.readThroughEdge(popular)
 		g.shareCores(func() time.Duration { return 3 * interval })
 		var clients sync.WaitGroup
-		var slowCount int
+		slowCount, minHealthyCount := 0, float64(len(g.gateways))
 		for index := range readCount {
 			b := g.addVerifiableBlob(1000)
 			client := &testClient{expected: b.content, address: fmt.Sprintf("10.0.0.%d:1", index%4)}
@@ -105,10 +107,13 @@ func TestQueuedMissesDelayNoReadThatAGatewayHasCached(t *testing.T) {
 				if client.readBlob(t.Context(), g.edge, popular.path); !client.isComplete() || client.duration > 10*time.Millisecond {
 					slowCount++
 				}
+				// Bug 6500: the hits of popular's owner made the other gateways look slow.
+				minHealthyCount = min(minHealthyCount, g.countHealthyGateways())
 			}
 		}
 		clients.Wait()
 		require.Zero(t, slowCount)
+		require.EqualValues(t, len(g.gateways), minHealthyCount, "a backlog that all gateways share must suspend none")
 	})
 }
 
@@ -138,4 +143,11 @@ func (g *edgeGroup) restartEdgeWithoutCache() {
 	g.edgeConfig.CacheBytes = 0
 	g.startEdge()
 	time.Sleep(2 * time.Second)
+}
+
+func (g *edgeGroup) countHealthyGateways() float64 {
+	families, err := g.edge.registry.Gather()
+	require.NoError(g.t, err)
+	index := slices.IndexFunc(families, func(family *dto.MetricFamily) bool { return family.GetName() == "gimbal_edge_gateways" })
+	return families[index].Metric[0].GetGauge().GetValue() // The states are sorted by name.
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -137,6 +138,28 @@ func TestCacheHonoursDeletionsAndBlocksFromElsewhere(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(fetch.MaxResultAge)
 		requireError(t, h.sendGet(hot.path), 404, "not_found")
+	})
+}
+
+// Bug 6340.
+func TestRevalidationsOfEquallyOldResultsAreSpread(t *testing.T) {
+	runInBubble(t, Config{CacheBytes: 64 << 20}, func(t *testing.T, h *harness) {
+		blobs := make([]testBlob, 200)
+		for index := range blobs {
+			blobs[index] = h.addBlob(100 + index)
+			h.requireRead(blobs[index])
+		}
+		time.Sleep(fetch.RevalidationAge)
+		for range fetch.MaxRevalidationDelay / time.Second {
+			time.Sleep(time.Second)
+			previousCount := h.getCallCount()
+			for _, b := range blobs {
+				h.requireRead(b)
+			}
+			synctest.Wait()
+			require.Less(t, h.getCallCount()-previousCount, len(blobs)/2)
+		}
+		require.Equal(t, 2*len(blobs), h.getCallCount())
 	})
 }
 

@@ -39,6 +39,8 @@ type fillGroup struct {
 	contentOffset   int
 	// copyAge, unless 0, makes every gateway read whole copies, whose results are that old.
 	copyAge time.Duration
+	// beforeCopy, if set, precedes a read of a copy by the gateway with memberIndex, and may fail it.
+	beforeCopy func(memberIndex int, request fetch.Request) error
 	// rewritePart, if set, changes the replies of every peer.
 	rewritePart func(header, payload []byte) (newHeader, newPayload []byte)
 }
@@ -55,7 +57,7 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 			host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id})
 			endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
 			t.Cleanup(endpoint.Close)
-			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Copies: fakeCopies{g}, Fill: &fetch.PeerConfig{
+			member := g.startGateway(t, Config{CacheBytes: 256 << 20, Copies: fakeCopies{g, index}, Fill: &fetch.PeerConfig{
 				Endpoint: endpoint, SelfID: id, GetView: func() *membership.View { return view }, IsLinkLimited: g.isLinkLimited.Load,
 				IsUplinkLimited: g.isUplinkLimited.Load,
 			}})
@@ -77,7 +79,10 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 }
 
 // fakeCopies is the fetch.Source of whole copies of a fillGroup, and its only fetch.Attempt.
-type fakeCopies struct{ group *fillGroup }
+type fakeCopies struct {
+	group       *fillGroup
+	memberIndex int
+}
 
 func (c fakeCopies) SelectAttempt(fetch.Request, time.Duration) fetch.Attempt {
 	if c.group.copyAge == 0 {
@@ -89,6 +94,11 @@ func (c fakeCopies) SelectAttempt(fetch.Request, time.Duration) fetch.Attempt {
 func (fakeCopies) GetName() string { return "copy" }
 
 func (c fakeCopies) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
+	if c.group.beforeCopy != nil {
+		if err := c.group.beforeCopy(c.memberIndex, request); err != nil {
+			return cache.Result{}, err
+		}
+	}
 	checkTime := time.Now().Add(-c.group.copyAge)
 	result, err := c.group.Fetch(ctx, request.Request, sink)
 	return cache.Result{Result: result, CheckTime: checkTime}, err
@@ -106,7 +116,7 @@ func (g *fillGroup) addRemoteBlob(size int) testBlob {
 }
 
 // addEncodedBlob stores content with the metadata and the signed record that verify it.
-func (c *fakeCluster) addEncodedBlob(t *testing.T, content []byte) testBlob {
+func (c *fakeCluster) addEncodedBlob(t testing.TB, content []byte) testBlob {
 	encoder, err := erasure.NewCodec(c.keys.Params)
 	require.NoError(t, err)
 	metadata, _, err := encoder.EncodeBlob(content)

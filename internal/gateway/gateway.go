@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,8 @@ type Config struct {
 	GetCommittee func() *committee.Committee
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
 	CheckReadiness func() error
+	// IsPolicyOutdated, unless nil, reports whether Authorizer, Issuers and Blocklist are too old to allow a request.
+	IsPolicyOutdated func() bool
 	// ReachesShards, unless nil, reports whether f + 1 shards answer this gateway. Otherwise edges avoid it.
 	ReachesShards func() bool
 	Authorizer    Authorizer
@@ -140,11 +143,12 @@ func New(config Config) *Gateway {
 	g.forwarded.sessions, g.verifier = map[sessionKey]*forwardSession{}, verifier.New(config.Issuers)
 	g.referenceSearches = semaphore.NewWeighted(maxReferenceSearchCount)
 	var sources []fetch.Source
-	if config.Fill != nil && config.CacheBytes > 0 {
-		sources = append(sources, fetch.NewPeers(*config.Fill, config.Now))
-	}
 	if config.Copies != nil {
 		sources = append(sources, config.Copies)
+	}
+	if config.Fill != nil && config.CacheBytes > 0 {
+		peers := fetch.NewPeers(*config.Fill, config.Now)
+		sources = slices.Concat([]fetch.Source{fetch.FastPeers{Peers: peers}}, sources, []fetch.Source{peers})
 	}
 	g.disk = g.newDiskCache()
 	fetchConfig := fetch.Config{

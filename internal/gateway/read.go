@@ -74,11 +74,11 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		request.PrefersStream = r.Header.Get("X-Stream") != ""
 		request.IsRouted = r.Header.Get(route.RoutedHeader) != ""
 	}
-	var tickets []*pendingTicket
+	var tickets *ticketSchedule
 	if hasBody && g.config.Upstream != nil && w.caller.signed != nil {
-		tickets = []*pendingTicket{{id: id}}
-		if request.Requester.Ticket = &tickets[0].value; viaSite != nil {
-			tickets = []*pendingTicket{&viaSite.manifestTicket, tickets[0]}
+		tickets = &ticketSchedule{gateway: g, ctx: r.Context(), sender: &w.caller, blobTicket: pendingTicket{id: id}}
+		if request.Requester.Ticket = &tickets.blobTicket.value; viaSite != nil {
+			tickets.manifestTicket = &viaSite.manifestTicket
 		}
 	}
 	if viaSite != nil {
@@ -122,12 +122,11 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 	if disposition != "" {
 		w.Header()["Content-Disposition"] = []string{disposition}
 	}
-	body := bodyWriter{responseWriter: w, gateway: g, id: id}
+	body := bodyWriter{responseWriter: w, gateway: g, id: id, tickets: tickets}
 	if tickets != nil {
-		body.tickets = &ticketSchedule{gateway: g, ctx: r.Context(), sender: &w.caller, tickets: tickets}
-		defer body.tickets.stopTimer()
+		defer tickets.stopTimer()
 		if record.Size > int64(c.Params.StripeSize) { // Otherwise only a wait for the client can make the response outlast its token.
-			body.tickets.startTimer()
+			tickets.startTimer()
 		}
 	}
 	if w.caller.Owner != "" || viaSite != nil {

@@ -58,7 +58,7 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 		"/readyz":                    {http.MethodGet: {"health", g.handleReadiness}},
 
 		"/v1/blobs/{id}/frames/{range}": {http.MethodGet: read},
-		sitePattern:                     {http.MethodGet: {"read", g.handleSiteRead}},
+		sitePattern:                     {http.MethodGet: newSiteOperation(g.handleSiteRead)},
 	})
 }
 

@@ -45,12 +45,12 @@ type siteRead struct {
 	recheckTime time.Time
 }
 
-func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, hasOwnOrigin bool) error {
+func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, target sitePath, hasOwnOrigin bool) error {
 	if getForwardSession(r) != nil {
 		return errMethodNotAllowed // The response would be held in memory.
 	}
 	w.siteID = id
-	presented := getCredentials(w, r)
+	presented := selectCredentials(w, r, target.token)
 	tokenError, err := g.authorizeRead(w, presented, id)
 	if err == nil && presented.isInPath && (w.caller.signed.BlobID == nil || w.caller.signed.Scope != signedtoken.ScopeRead) {
 		err = errWideSiteToken
@@ -83,7 +83,7 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	}
 	read.arrivalTime = w.startTime.Add(time.Since(loadTime))
 	var isFound bool
-	if read.file, isFound = manifest.FindFile(r.PathValue("path")); !isFound {
+	if read.file, isFound = manifest.FindFile(target.path); !isFound {
 		return errNoSiteFile
 	}
 	return g.serveBlob(w, r, read.file.BlobID, presented, tokenError, read)

@@ -372,11 +372,12 @@ func FuzzSignedSiteMatchAgreesWithTheMux(f *testing.F) {
 	f.Fuzz(func(t *testing.T, tail string) {
 		target, err := url.ParseRequestURI(signedPathPrefix + tail)
 		direct, routed := &http.Request{Method: http.MethodGet, URL: target}, &http.Request{Method: http.MethodGet, URL: target}
-		if err == nil && matchSignedSiteRead(direct) {
+		if err != nil {
+			return
+		}
+		if matched, isMatch := matchSignedSiteRead(direct); isMatch {
 			mux.ServeHTTP(httptest.NewRecorder(), routed)
-			for _, name := range []string{"token", "id", "path"} {
-				require.Equal(t, routed.PathValue(name), direct.PathValue(name))
-			}
+			require.Equal(t, getSitePath(routed), matched)
 		}
 	})
 }

@@ -88,8 +88,10 @@ type ticketSchedule struct {
 	gateway *Gateway
 	ctx     context.Context
 	sender  *caller
-	tickets []*pendingTicket
 	timer   *time.Timer
+
+	manifestTicket *pendingTicket // nil for a read by ID
+	blobTicket     pendingTicket
 }
 
 // startTimer requests the tickets in order after maxTicketDelay, or when the signed token of the sender expires, unless
@@ -104,8 +106,8 @@ func (s *ticketSchedule) startTimer() {
 	s.timer = time.AfterFunc(delay, func() {
 		ctx, cancel := context.WithTimeout(s.ctx, min(lifetime-delay, ticketLifetime)+wire.TicketGracePeriod)
 		defer cancel()
-		for _, ticket := range s.tickets {
-			for isActive := true; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
+		for _, ticket := range []*pendingTicket{s.manifestTicket, &s.blobTicket} {
+			for isActive := ticket != nil; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
 				if granted, err := g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: ticket.id, Token: []byte(sender.secret)}); err == nil {
 					ticket.value.Store(&granted.Ticket)
 					break

@@ -66,6 +66,8 @@ type Agent struct {
 	probeReport     atomic.Pointer[reachability.Report]
 	getSlowNodes    atomic.Pointer[func() []committee.NodeID]
 	getPollDeferral atomic.Pointer[func() time.Time]
+	expeditedEpoch  atomic.Uint64
+	pollExpedited   chan struct{}
 	// isPolicyConfirmed and isPolicySearched are set by ConfirmPolicy and EndPolicySearch.
 	isPolicyConfirmed, isPolicySearched atomic.Bool
 	// contactTime is when a controller that has recovered its state last answered a poll, or nil.
@@ -99,11 +101,12 @@ func NewAgent(config Config) (*Agent, error) {
 		return nil, fmt.Errorf("create the membership directory: %w", err)
 	}
 	a := &Agent{
-		config:       config,
-		incarnation:  rand.Uint64() | 1,
-		reportDue:    make(chan struct{}, 1),
-		faultReports: make(chan FaultReport, MaxFaultReportCount),
-		semaphore:    make(chan struct{}, 1),
+		config:        config,
+		incarnation:   rand.Uint64() | 1,
+		reportDue:     make(chan struct{}, 1),
+		pollExpedited: make(chan struct{}, 1),
+		faultReports:  make(chan FaultReport, MaxFaultReportCount),
+		semaphore:     make(chan struct{}, 1),
 	}
 	a.policy.Store(&signedPolicy{})
 	a.changed.Store(new(make(chan struct{})))

@@ -50,6 +50,27 @@ func (a *Agent) ReportNow() {
 // SetPollDeferral makes the poll after a new committee wait until the time that getDeferral returns.
 func (a *Agent) SetPollDeferral(getDeferral func() time.Time) { a.getPollDeferral.Store(&getDeferral) }
 
+// ExpeditePoll ends the deferral of the poll in epoch. It never blocks.
+func (a *Agent) ExpeditePoll(epoch uint64) {
+	if a.expeditedEpoch.Swap(epoch) != epoch {
+		wait.SendSignal(a.pollExpedited)
+	}
+}
+
+// IsPollExpedited reports whether epoch is the latest argument of ExpeditePoll.
+func (a *Agent) IsPollExpedited(epoch uint64) bool { return a.expeditedEpoch.Load() == epoch }
+
+// deferPoll returns at deadline, or once ExpeditePoll has been called for the present epoch.
+func (a *Agent) deferPoll(ctx context.Context, deadline time.Time) {
+	for ctx.Err() == nil && time.Now().Before(deadline) && !a.IsPollExpedited(a.GetCommittee().Epoch) {
+		select {
+		case <-time.After(time.Until(deadline)):
+		case <-a.pollExpedited:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // SuspendHeartbeats stops or resumes all heartbeats, and returns the previous value of isSuspended.
 func (a *Agent) SuspendHeartbeats(isSuspended bool) bool { return a.isSuspended.Swap(isSuspended) }
 
@@ -104,7 +125,7 @@ func (s *heartbeatSender) pollUpdates(ctx context.Context) {
 		if err == nil {
 			retryDelay = 0
 			if getDeferral := s.agent.getPollDeferral.Load(); getDeferral != nil && reply.Documents.Committee != nil {
-				wait.SleepUntil(ctx, (*getDeferral)())
+				s.agent.deferPoll(ctx, (*getDeferral)())
 			}
 			continue
 		}

@@ -74,8 +74,6 @@ type NodeReport struct {
 	Conversion         LayoutReport `cbor:"95,keyasint,omitzero"`
 	// SyncedEra is the lowest era of the node's synced markers, or 0 if an index lacks one. It is valid in later epochs too.
 	SyncedEra blob.Era `cbor:"110,keyasint,omitempty"`
-	// HasUnknownRecord means that a lost node keeps pairs whose records are below the floor, and unknown to the owners.
-	HasUnknownRecord bool `cbor:"111,keyasint,omitempty"`
 }
 
 // FaultReport names a node that served provably wrong data.

@@ -29,6 +29,10 @@ func (s *service) handleLookup(_ context.Context, call *rpc.Call, request *wire.
 	if err != nil {
 		return err
 	}
+	// A 404 may need the vote of a new owner, whose acceptance waits for the heartbeats of the owners and voters.
+	if request.Audience != nil && vote.GetVisibleRecord(*request.Audience) == nil {
+		s.config.Agent.ExpeditePoll(epoch)
+	}
 	return sendReply(call, vote)
 }
 

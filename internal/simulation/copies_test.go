@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 	"github.com/vanterra/gimbal/internal/wire/lease"
@@ -76,6 +77,42 @@ func TestStaleHolderCannotServeAnEndedReference(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 6340.
+func TestFilledResultKeepsItsLeaseUntilADeletion(t *testing.T) {
+	config := newScriptConfig(blob.MinStripeSize)
+	config.usesCopies, config.usesFills, config.cacheBytes = true, true, 1<<20
+	runWorld(t, config, func(w *world) {
+		s := newScript(w)
+		peers := fetch.NewPeers(fetch.PeerConfig{GetView: s.reader.process.Load().agent.GetView}, time.Now)
+		first, b := s.newBlob(3000), s.newBlob(3000)
+		s.requireSuccess(first, newOperation(history.Put, alice))
+		s.requireSuccess(b, newOperation(history.Put, alice))
+		for peers.FindOwner(b.id, 0) != s.writer.peer.ID {
+			b = s.newBlob(3000)
+			s.requireSuccess(b, newOperation(history.Put, alice))
+		}
+		s.advanceTime(fetch.MaxResultAge)
+		for _, g := range s.gateways { // Each takes its sample of the slivers, and obtains the revocations.
+			require.Equal(t, http.StatusOK, g.readBlob(first))
+			g.process.Load().revocations.MarkNeeded()
+		}
+		s.advanceTime(5 * time.Second)
+		require.Equal(t, http.StatusOK, s.writer.readBlob(b))
+		var requestCount atomic.Int32
+		s.refuseMessages(func(m message) bool {
+			if m.from == s.reader.peer.ID && (m.method == wire.MethodRead || m.getLookup().ID == b.id) {
+				requestCount.Add(1)
+			}
+			return m.from == s.reader.peer.ID && m.method == wire.MethodReadCopy
+		})
+		require.Equal(t, http.StatusOK, s.readRepeatedly(b, 40*time.Second))
+		require.Positive(t, s.fillCount.Load())
+		require.Zero(t, requestCount.Load())
+		s.requireSuccess(b, newOperation(history.Delete, alice))
+		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 55*time.Second))
+	})
 }
 
 func TestPausedHolderDelaysAReadOnlyByTheHedge(t *testing.T) {

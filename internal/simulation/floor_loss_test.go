@@ -3,16 +3,19 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/cluster/importer"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
+	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -40,55 +43,191 @@ func (s script) declareStoppedNodesLost(nodes string) {
 	s.advanceTime(20 * time.Second)
 }
 
-func TestFloorLostNodesKeepTheOnlyPairsOfAnOldBlob(t *testing.T) {
-	for _, isMarkerOld := range []bool{false, true} {
-		t.Run(fmt.Sprint("isMarkerOld=", isMarkerOld), func(t *testing.T) {
-			runFloorScriptWith(t, func(config *worldConfig) { config.standbyCount = 4 }, func(t *testing.T, s script) {
+const lostFoundDirectory = storeDirectory + "/lost+found"
+
+// importLostFound imports the files that node name has set aside.
+func (s script) importLostFound(name rune, restoresRecords bool) outcomeCounts {
+	return s.importFiles(s.getNode(name).disk.cloneSyncedFiles(), s.getLatestCommittee(), restoresRecords, lostFoundDirectory)
+}
+
+// requireSetAside requires that each of nodes has moved its pair of b to lost+found, and that b is restorable from two of
+// them unless isMarkerOld.
+func (s script) requireSetAside(nodes string, b *blobHistory, isMarkerOld bool) {
+	s.requireUncheckedStatus(b, http.StatusNotFound)
+	expectedListing, expectedOutcome, expectedStatus := outcomeCounts{importer.Restorable: 2}, importer.Stored, http.StatusOK
+	if isMarkerOld {
+		expectedListing, expectedOutcome, expectedStatus = outcomeCounts{importer.Unknown: 1}, importer.Unknown, http.StatusNotFound
+	}
+	for _, name := range nodes {
+		require.False(s.t, s.holdsPair(name, b), "pair on %c", name)
+		require.Equal(s.t, expectedListing, s.importLostFound(name, false), "lost+found of %c", name)
+	}
+	require.Contains(s.t, strings.Join(s.getStatus().Warnings, "\n"), "nodes A, B, C, D: unknown files are in store/lost+found")
+	for _, name := range nodes[:2] {
+		require.Equal(s.t, outcomeCounts{expectedOutcome: 1}, s.importLostFound(name, true))
+	}
+	s.advanceTime(time.Minute)
+	s.requireUncheckedStatus(b, expectedStatus)
+}
+
+// Every node runs on an empty disk at the declaration, so the real disks look like snapshots with a deleted blob.
+func TestFloorRealDisksThatReturnAfterTheLossSetAsideAnOldBlob(t *testing.T) {
+	for _, variant := range []string{"recent", "restarted", "old marker", "rebuilt owners"} {
+		t.Run(variant, func(t *testing.T) {
+			runFloorScript(t, func(_ *testing.T, s script) {
+				s.waitForEras(1)
 				b := s.storeBlob(0)
 				s.passRetention()
 				s.forgetHistory(b)
-				if s.declareStoppedNodesLost("ABCD"); isMarkerOld {
+				realDisks := s.swapDisks(newEmptyDisks("ABCD"))
+				s.applyChange(control.Change{DeclareLost: getNodeIDs("ABCD")})
+				if s.requireSettled(); variant == "old marker" {
 					s.passRetention()
 				}
+				if variant == "rebuilt owners" { // No index that has seen the loss remains.
+					for _, name := range "ABCD" {
+						s.swapDisks(newEmptyDisks(string(name)))
+						s.requireSettled()
+					}
+				}
 				for _, name := range "ABCD" {
-					s.getNode(name).start()
+					if variant == "restarted" {
+						s.refuseMessages(func(m message) bool { return m.method == wire.MethodCheckRecords })
+						s.swapDisks(map[rune]*vfs.MemFS{name: realDisks[name]})
+						s.advanceTime(3 * time.Second)
+						realDisks[name] = s.snapshotDisks(string(name))[name]
+						s.clearFilter()
+					}
+					s.swapDisks(map[rune]*vfs.MemFS{name: realDisks[name]})
+					s.advanceTime(11 * time.Second)
 				}
-				s.advanceTime(3 * pendingTimeout)
-				for _, name := range "ABCD" {
-					require.True(t, s.holdsPair(name, b), "pair on %c", name)
-				}
-				require.Contains(t, strings.Join(s.getStatus().Warnings, "\n"), "nodes A, B, C, D: declared lost, but holding blobs")
-				_, err := s.controller.ApplyChange(t.Context(), control.Change{Activate: getNodeIDs("A"), Drain: getNodeIDs("E")})
-				require.ErrorContains(t, err, "gimbal import --restore")
-
-				expectedOutcome, expectedStatus := importer.Stored, http.StatusOK
-				if isMarkerOld {
-					expectedOutcome, expectedStatus = importer.Unknown, http.StatusNotFound
-				}
-				for _, disk := range s.snapshotDisks("AB") {
-					require.Equal(t, outcomeCounts{expectedOutcome: 1}, s.importFiles(disk, s.getLatestCommittee(), true, storeDirectory))
-				}
-				s.requireUncheckedStatus(b, expectedStatus)
+				s.requireSetAside("ABCD", b, variant == "old marker")
 			})
 		})
 	}
 }
 
-func TestFloorLostNodeRevivesNoBlobAndDeletesItOnceActivated(t *testing.T) {
+func TestFloorLostNodesSetAsideTheOnlyPairsOfAnOldBlob(t *testing.T) {
+	for _, variant := range []string{"recent", "old marker", "old disk"} {
+		t.Run(variant, func(t *testing.T) {
+			runFloorScriptWith(t, func(config *worldConfig) { config.standbyCount = 4 }, func(_ *testing.T, s script) {
+				s.waitForEras(1)
+				b := s.storeBlob(0)
+				s.passRetention()
+				s.forgetHistory(b)
+				snapshots := s.snapshotDisks("ABCD")
+				s.storeDeletedBlob()
+				if s.declareStoppedNodesLost("ABCD"); variant == "old marker" {
+					s.passRetention()
+				}
+				for _, name := range "ABCD" {
+					if variant == "old disk" {
+						s.getNode(name).replaceDisk(snapshots[name])
+					}
+					s.getNode(name).start()
+				}
+				s.advanceTime(30 * time.Second)
+				s.requireSetAside("ABCD", b, variant == "old marker")
+			})
+		})
+	}
+}
+
+// Each node has several shards of each partition, and the slots move between the loss and the return.
+func TestFloorDisksWithManyShardsSetAsideEveryPair(t *testing.T) {
+	for _, shardCount := range []int{16, 64} {
+		t.Run(fmt.Sprint(shardCount), func(t *testing.T) {
+			runFloorScriptWith(t, func(config *worldConfig) {
+				config.params.ShardCount, config.params.PartitionCount = shardCount, 2
+			}, func(t *testing.T, s script) {
+				s.waitForEras(1)
+				b := s.storeBlob(0)
+				s.passRetention()
+				s.forgetHistory(b)
+				realDisks := s.swapDisks(newEmptyDisks("ABCD"))
+				s.applyChange(control.Change{DeclareLost: getNodeIDs("ABCD")})
+				s.requireSettled()
+				s.applyChange(control.Change{Drain: getNodeIDs("A"), Activate: getNodeIDs("E")})
+				s.requireSettled()
+				for _, name := range "ABCD" {
+					s.swapDisks(map[rune]*vfs.MemFS{name: realDisks[name]})
+					s.advanceTime(11 * time.Second)
+				}
+				s.requireUncheckedStatus(b, http.StatusNotFound)
+				for _, name := range "ABCD" {
+					counts := s.importLostFound(name, true)
+					require.Equal(t, shardCount/4, counts[importer.Stored]+counts[importer.Present], "lost+found of %c: %v", name, counts)
+				}
+				s.requireUncheckedStatus(b, http.StatusOK)
+			})
+		})
+	}
+}
+
+func (s script) requireNoLostFound(name rune) {
+	_, err := s.getNode(name).disk.memory.Stat(lostFoundDirectory)
+	require.ErrorIs(s.t, err, fs.ErrNotExist)
+}
+
+// Without a loss of more than f shards since a blob's write, the lack of its record shows a deletion.
+func TestFloorReturningNodeRevivesNoBlobAndErasesIt(t *testing.T) {
+	for _, variant := range []string{"lost node", "lost node on an old disk", "old disk", "earlier loss"} {
+		t.Run(variant, func(t *testing.T) {
+			runFloorScript(t, func(t *testing.T, s script) {
+				if s.waitForEras(1); variant == "earlier loss" {
+					s.swapDisks(newEmptyDisks("ABCD"))
+					s.applyChange(control.Change{DeclareLost: getNodeIDs("ABCD")})
+					s.requireSettled()
+					s.advanceEpoch()
+				}
+				saved, deleted := s.storeBlob(0), s.storeBlob(0)
+				s.advanceTime(time.Second)
+				snapshot := s.snapshotDisks("A")
+				if s.storeBlob(0); variant != "old disk" {
+					s.declareStoppedNodesLost("A")
+				}
+				require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(deleted))
+				s.passRetention()
+				s.getNode('D').lies.Store(lieRevival)
+				if strings.HasSuffix(variant, "old disk") {
+					s.swapDisks(snapshot)
+				} else {
+					s.getNode('A').start()
+				}
+				require.Equal(t, http.StatusNotFound, s.readRepeatedly(deleted, time.Minute))
+				require.Equal(t, variant == "old disk", s.holdsPair('A', saved))
+				s.advanceTime(pendingTimeout)
+				require.Equal(t, variant == "old disk", s.holdsPair('A', saved))
+				require.False(t, s.holdsPair('A', deleted))
+				s.requireNoLostFound('A')
+				if variant != "old disk" {
+					s.applyChange(control.Change{Activate: getNodeIDs("A"), Drain: getNodeIDs("B"), IsForced: true})
+				}
+				require.Equal(t, http.StatusNotFound, s.readRepeatedly(deleted, time.Minute))
+				clear(s.failedShards)
+				s.finishScript(saved)
+			})
+		})
+	}
+}
+
+// The snapshot's marker is recent, but says nothing of the record that it gets from the liar.
+func TestFloorReplayedReferenceIsNotRestorable(t *testing.T) {
 	runFloorScript(t, func(t *testing.T, s script) {
-		saved, deleted := s.storeBlob(0), s.storeBlob(0)
-		s.advanceTime(time.Second)
-		s.declareStoppedNodesLost("A")
-		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(deleted))
+		b := s.storeBlob(0)
+		s.requireSuccess(b, newOperation(history.Put, alice), newOperation(history.Delete, alice))
 		s.passRetention()
+		snapshot := s.snapshotDisks("C")
+		s.storeBlob(0)
 		s.getNode('D').lies.Store(lieRevival)
-		s.getNode('A').start()
-		require.Equal(t, http.StatusNotFound, s.readRepeatedly(deleted, time.Minute))
-		require.False(t, s.holdsPair('A', saved))
-		s.applyChange(control.Change{Activate: getNodeIDs("A"), Drain: getNodeIDs("B"), IsForced: true})
-		require.Equal(t, http.StatusNotFound, s.readRepeatedly(deleted, time.Minute))
-		s.finishScript(saved)
-		require.False(t, s.holdsPair('A', deleted))
+		s.refuseMessages(func(m message) bool { return m.isFrom("C") && m.isTo("B") && m.method == wire.MethodGetDigests })
+		s.swapDisks(snapshot)
+		s.advanceTime(20 * time.Second)
+		s.getNode('D').lies.Store(0)
+		s.clearFilter()
+		s.advanceTime(20 * time.Second)
+		require.Equal(t, outcomeCounts{importer.Present: 1}, s.importLostFound('C', true))
+		require.Len(t, s.getRecords('A', b), 1)
 	})
 }
 
@@ -148,4 +287,33 @@ func TestFloorGatewayFollowsAClusterThatContinuesInAnEarlierEra(t *testing.T) {
 		require.NoError(t, s.reader.process.Load().agent.InstallCommittee(restored.Bytes()))
 		require.Equal(t, draft.Epoch, s.reader.getEpoch())
 	})
+}
+
+// The successors also refute a young record, if its writer key is retired. It could be forged, so only its content is kept.
+func TestReturningDisksSetAsideTheBlobOfARetiredKey(t *testing.T) {
+	for _, keepsSlots := range []bool{false, true} {
+		t.Run(fmt.Sprint("keepsSlots=", keepsSlots), func(t *testing.T) {
+			runFloorScriptWith(t, func(config *worldConfig) {
+				config.standbyCount, config.tombstoneRetention = 4, control.DefaultTombstoneRetention
+			}, func(_ *testing.T, s script) {
+				b := s.storeBlob(0)
+				s.retireWriterKey()
+				s.advanceTime(time.Second)
+				s.forgetHistory(b)
+				realDisks := s.snapshotDisks("ABCD")
+				if keepsSlots {
+					s.swapDisks(newEmptyDisks("ABCD"))
+					s.applyChange(control.Change{DeclareLost: getNodeIDs("ABCD")})
+					s.requireSettled()
+				} else {
+					s.declareStoppedNodesLost("ABCD")
+				}
+				for _, name := range "ABCD" {
+					s.swapDisks(map[rune]*vfs.MemFS{name: realDisks[name]})
+					s.advanceTime(pendingTimeout + time.Minute)
+				}
+				s.requireSetAside("ABCD", b, true)
+			})
+		})
+	}
 }

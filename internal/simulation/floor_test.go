@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster/importer"
 	"github.com/vanterra/gimbal/internal/cluster/inventory"
@@ -178,6 +179,19 @@ func TestFloorRule2WriteContinuesInTheNextEra(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFloorRule2DeletionOfAllReferencesContinuesInTheNextEra(t *testing.T) {
+	knownbug.ExpectFailure(t, 6304)
+	runFloorScript(t, func(_ *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.advanceTime(time.Until(s.getStatus().NextEraTime) - 3*time.Second)
+		s.refuseMessages(func(m message) bool {
+			request, isCommit := decodeIf[wire.CommitRequest](m.method == wire.MethodCommit, m.header)
+			return isCommit && request.Record.GetRank().GetEra() == 0 && !m.isTo("A")
+		})
+		s.requireSuccess(b, newOperation(history.DeleteAll, admin))
+	})
 }
 
 func TestFloorRule2RanksDoNotRestart(t *testing.T) {

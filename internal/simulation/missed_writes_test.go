@@ -5,15 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
+// Bug 6181: the nodes with work could not use the minimum rates of the others.
 // The timeout is the fault check's for a recovery. The test is not parallel, since it sets GOMAXPROCS, on which the
 // pacer's minimum rate depends.
 func TestMissedWritesAreRepairedOnSaturatedCores(t *testing.T) {
-	knownbug.ExpectFailure(t, 6181)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	params := blob.Params{ShardCount: 64, PartitionCount: 64, StripeSize: blob.DefaultStripeSize}
 	runWorld(t, worldConfig{params: params, nodeCount: 16, layout: membership.LayoutLean}, func(w *world) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,7 +56,8 @@ func TestNewOwnerSpacesItsMergesOnBusyCores(t *testing.T) {
 		var listedAt, requestedAt atomic.Pointer[time.Time]
 		s.refuseMessages(func(m message) bool {
 			if m.isFrom("E") && m.method == wire.MethodListRecords {
-				pacer.AddReport(4 * time.Millisecond) // The mean stays below the pacer's target.
+				// The mean stays below the pacer's target, and reaches maxRecordSpacing even after each peer has reported 0 three times.
+				pacer.AddReport(7 * time.Millisecond)
 				listedAt.CompareAndSwap(nil, new(time.Now()))
 			} else if m.isFrom("E") && m.isTransfer() {
 				requestedAt.CompareAndSwap(nil, new(time.Now()))
@@ -79,5 +81,23 @@ func TestNodeDefersItsReportOfAnEpochOnBusyCores(t *testing.T) {
 		require.NotEqual(t, control.NodeActive, s.getNodeState('B'))
 		s.advanceTime(2 * time.Second)
 		require.Equal(t, control.NodeActive, s.getNodeState('B'))
+	})
+}
+
+// Bug 6550: the new owner's acceptance waited for the deferred heartbeats, and the read for that owner's vote.
+func TestReadOfAnAbsentBlobEndsTheDeferralOfHeartbeats(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.advanceTime(20 * time.Second)
+		s.getNode('A').pause()
+		for _, name := range "BCDE" {
+			s.getNode(name).process.Load().endpoint.GetBackgroundPacer().AddReport(time.Second)
+		}
+		s.applyChange(control.Change{Drain: getNodeIDs("C"), Activate: getNodeIDs("E"), IsForced: true})
+		s.advanceTime(20 * time.Millisecond)
+		require.Equal(t, s.getLatestCommittee().Epoch, s.reader.getEpoch())
+		startTime := time.Now()
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(s.newBlob(1)))
+		require.Less(t, time.Since(startTime), 400*time.Millisecond, "in virtual time")
+		s.getNode('A').resume()
 	})
 }

@@ -39,4 +39,6 @@ type FillPart struct {
 	IsDeclined bool `cbor:"4,keyasint,omitempty"`
 	// Wait is how long the sender has waited for the nodes so far.
 	Wait time.Duration `cbor:"5,keyasint,omitempty"`
+	// LeaseEpoch, unless 0, is the epoch of a lease.Lease on Record.
+	LeaseEpoch uint64 `cbor:"189,keyasint,omitempty"`
 }

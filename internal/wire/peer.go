@@ -15,6 +15,8 @@ type PartitionsRequest struct {
 	DigestsHash *blob.Hash `cbor:"3,keyasint,omitempty"`
 	// UndecidedAfter, for MethodGetDigests, is the last record of the previous DigestsReply.Undecided.
 	UndecidedAfter *blob.Record `cbor:"20,keyasint,omitempty"`
+	// IsExpedited means that a read may wait for an acceptance, so the receiver ends the deferral of its heartbeat.
+	IsExpedited bool `cbor:"172,keyasint,omitempty"`
 }
 
 // DigestsReply describes a node's indexes. The payload has a digest of each requested partition, in ascending
@@ -31,6 +33,8 @@ type DigestsReply struct {
 	// Undecided is one page of the records of retired writer keys that the node has neither merged nor refuted.
 	Undecided        []blob.Record `cbor:"20,keyasint,omitempty"`
 	HasMoreUndecided bool          `cbor:"21,keyasint,omitempty"`
+	// LossEpoch is the result of store.RecordIndex.GetLossEpoch.
+	LossEpoch uint64 `cbor:"171,keyasint,omitempty"`
 }
 
 // ListRequest asks for records that the sender lacks.
@@ -148,6 +152,7 @@ type ConfirmReply struct {
 	// is deleted, collectable or was never committed. It is empty if the node is not
 	// authoritative for the slot.
 	IsReleasable []bool `cbor:"1,keyasint,omitempty"`
-	// HasUnknownRecord means that the caller is declared lost, and must keep a pair whose record is old and unknown to the owner.
-	HasUnknownRecord bool `cbor:"110,keyasint,omitempty"`
+	// UnknownItems has the index of each item whose record is live, and which the owner may have lost. The
+	// caller sets its pair aside before it releases it.
+	UnknownItems []int `cbor:"170,keyasint,omitempty"`
 }

@@ -43,11 +43,16 @@ func (t *Tally) submitVote(owned committee.ShardSet, vote Vote, requestedAt int)
 	// A vote that starts to count can raise Record, which may support those that were already examined.
 	for previousCount := 0; len(t.deferred) != previousCount; {
 		previousCount = len(t.deferred)
+		// All are examined before any is removed, since the first vote with an old record does not raise Record.
+		var supported []committee.ShardSet
 		for shards, waiting := range t.deferred {
 			if t.isSupported(waiting.vote.Record) {
-				t.addVote(shards, waiting.vote, waiting.requestedAt)
-				delete(t.deferred, shards)
+				supported = append(supported, shards)
 			}
+		}
+		for _, shards := range supported {
+			t.addVote(shards, t.deferred[shards].vote, t.deferred[shards].requestedAt)
+			delete(t.deferred, shards)
 		}
 	}
 }

@@ -44,3 +44,20 @@ func TestRecordOfARetiredKeyCountsOnlyFromFPlus1Shards(t *testing.T) {
 		require.Equal(t, test.expected, tally.Record, name)
 	}
 }
+
+// Bug 6402: the first supported vote left too few deferred ones to support the others.
+func TestOldRecordOfARetiredKeyCountsAllFPlus1Votes(t *testing.T) {
+	params := blob.Params{ShardCount: 13, PartitionCount: 1, StripeSize: 1 << 10}
+	cluster := committeetest.New(t, params, 13, func(draft *committee.Draft) { draft.WriterKeys[0].Retired = true })
+	cluster.Committee.Era = blob.RetainedEraCount + 1
+	record := new(cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry}))
+	require.True(t, cluster.Committee.IsOld(record))
+	tally := NewTally(cluster.Committee, LookupRequest{ID: record.ID})
+	for shard := range params.GetDecodeThreshold() {
+		require.Empty(t, tally.Ballots)
+		shards := committee.NewShardSet(shard)
+		tally.CountVote(shards, Vote{Stamp: Stamp{Epoch: 1}, Authoritative: shards, Record: record, IsLive: true})
+	}
+	require.Equal(t, params.GetDecodeThreshold(), tally.Live.Count())
+	require.Equal(t, record, tally.Record)
+}

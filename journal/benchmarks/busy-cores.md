@@ -193,3 +193,65 @@ Full size for 40 s, with the notice of 20 s, both control runs and no settling t
 140 s, in which the launch's first second has less weight; that length was not run. That second still fills the cores, and has a p85 of 37 to 63 ms against 13 to 21 in the next.
 
 Deferral cannot help blobs of one or two stripes, or uncapped links, on which it stays off.
+
+## Fewer requests in a backlog
+
+### Method
+
+The limit was [broken again](../bugs/bug-5740-launch-on-busy-cores.md). A patched lab kept one full-size cluster on a quiet 32-core VM. Each trial restarted the gateways, announced a rotation 8 or 9 s ahead, and ran the launch for
+2.5 s. The figure is the 90th slowest background read of those 2.5 s, in ms. That is about the p99 of the scenario's 20 s, for which the limit is 65 to 70. The requests' seed differs between trials, and each value is one trial.
+
+### What takes the time
+
+| Ablation | ms | Cores full for, s |
+|---|---|---|
+| Unchanged | 206, 138, 156, 40 | 0.8 to 1.4 |
+| No slow links | 188, 247 | 1.2 to 1.4 |
+| The pacer admits nothing from 1 s before the launch | 36, 77 | 0.4 to 0.8 |
+| The epoch starts 2 s later | 46, 39 | 0.8 |
+| No rotation | 30; 264 with 10 s of steal time | 0.6 |
+| Neither rotation nor slow links | 27 | 0.4 |
+
+Of the unchanged build's reads above 60 ms, 61% had been deferred, 18% hedged and 14% were fills, and admission took under 2% of their time. The load of the first second is about the capacity, so any tenth of it decides the result.
+A profile on shared cores puts the rotation at about 1.3 of that second's 20 CPU s: handover until the pacer reacts 0.45, the controller 0.3, parsing and storing the committee 0.25, heartbeats 0.15 and handshakes 0.1. No part of those is large.
+
+The largest avoidable item was the deferral itself. In a backlog, every fetch of unknown size asked 22 nodes for one stripe, and then made a second round. Half of a read's CPU time is per request, so the protection added work
+just when the cores were full. And its limit of two stripes deferred over half of all fetches, which then resumed in random order, so that most of them became slow.
+
+### Options
+
+*Links* is `launch` in virtual time, where only links limit: the geometric mean over four seeds of the background's p96 and p99 in the first 3 s. That p96 is about the p99 of 20 s.
+
+| Variant | Busy cores, ms | Links: p96; p99, ms | Links: requests in 4.5 s |
+|---|---|---|---|
+| Before | 206, 138, 156, 40 | 30; 97 | 53,800 |
+| (A) The first requests name two stripes | 47, 77, 53, 34 | 35; 137 | 50,000 |
+| A and (B) the newest deferred fetch resumes first | | 28; 131 | 50,100 |
+| **A, B and (C) no deferral up to four stripes** | 53, 49 | 28; 143 | 50,300 |
+| The same, and stragglers hedged within 15 ms | 75, 71, 44 | | |
+| A and (Q) the pacer's utilization every 50 ms, with a handover window of 400 KB | 120, 49 | | |
+| A and (E) three stripes first, and four to a request | with Q: 162, 52 | 47; 192 | 46,400 |
+| A, E and (K) twice the kernel backlog for reads | 79, 34; with Q: 42, 44, 63 | | |
+| A, B, C and E | with K and Q: 40, 37 | 30; 151 | 46,800 |
+
+- **The price** of A, B and C is on the links: the slowest 1% of a launch's first 3 s take about half as long again. B puts the backlog on fewer reads, and each of those waits longer, at most the same 480 ms.
+- B was measured with checks after half a fetch's age. Fetches of one burst then checked together and left the links idle between, so that a test's slowest read took 450 ms instead of 350. The committed form draws the time at random.
+- E with K is probably better on busy cores, but E drains a backlog on the links a tenth more slowly. A gateway cannot yet tell the two kinds of backlog apart; the nodes' reports would have to carry their core delay.
+- **Wrong guesses:** the slow links, whose hedges come later in a backlog, and the pacer's reaction time.
+
+### Result
+
+A, B and C were switched within one cluster, in alternating order, with the same requests in each column. *Late timer* also lets reads write up to two more slivers ahead while the uplink's timer waits for a core.
+
+| Seed | 29341 | 29342 | 29343 | 29344 | 29345 | 29346 |
+|---|---|---|---|---|---|---|
+| Before | 100, with 4 s of steal time | 45 | 51 | 90 | 51 | 39 |
+| **After** | 47 | 40 | 42 | 56 | 45 | **67** |
+| With the late timer | 51 | 40 | 38 | 65 | 47 | 70 |
+
+Five of six pairs improved, and one became worse. The geometric mean fell from 59 to 49 ms, which is far less than the first trials suggested. The late timer gained nothing: "Let reads write further ahead while the uplink's timer is late"
+has it, and the next commit removed it. `launch` by the same method, with the late timer, had 23, 20 and 26 ms against 24, 20 and 25 before.
+
+The unpatched `busy-cores --set duration=40s --set settle=0s --seed 29360` ran once at `a8f6e91c`. The launch's 20 s had a p99 of 40 ms, a ratio of **1.87** and a cold ratio of 1.83, and no read failed. Both parts together miss the target of 1.5, with 1.56.
+
+**What stands in the way.** The cores are still full for 0.8 to 1 s. The worst trials have a second peak of slow reads when the epoch starts, 0.4 to 0.8 s after the crowd, and one of six came to about the limit.

@@ -121,7 +121,7 @@ are part of the gain over the first table**; the tenth above has both builds on 
   A copy in three parts with parity [would halve that wait](../design/read-cpu-fleet.md#not-built).
 - **The slowest 1% are slower machines, and those who wait for them.** The last generators are on VMs with 5 to 33% of steal time. And 92% of the background's misses are now fills, since `6e073247` no longer skips peers that are all equally slow.
   That halves the nodes' traffic, but a read then depends on two gateways: the steady p99 is 1.2 to 1.7 times that without caches, the gateways take 86 cores instead of 58, and their memory has grown. **The fleet without fills was not run.**
-- **Both seeds have a second peak 7 to 8 s after the epoch's start.** Nodes take 40 to 50 more cores, fetches of slivers rise fivefold, and that second's p99 is 230 to 330 ms. The deferral of an epoch's work ends at about that time, which was not verified as the cause.
+- **Both seeds have a second peak 7 to 8 s after the epoch's start.** Nodes take 40 to 50 more cores, fetches of slivers rise fivefold, and that second's p99 is 230 to 330 ms. The deferral of an epoch's work ends at about that time, which was not verified as the cause. It was [another](../bugs/bug-6340-gateways-revalidate-a-launch-together.md).
 - **A routed client that has saturated its own link stays in that state** ([bug 6062](../bugs/bug-6062-saturated-client-stays-overloaded.md)). In the launch, four generators had all but 17 of the failures. The other clients no longer wait for their gateways: the median
   generator's p99 fell from 2,038 to 94 ms, and the run without caches failed no read, against 16% before. The gateway VMs' tunnels are at their limit, so a valid routed run needs separate VMs for the generators.
 - **The handover** runs at 11 of 16 Gbit/s from the sixth second to the eighteenth. Its tail is again presumed to be the slots of slow and cut-off sources.
@@ -135,3 +135,41 @@ are part of the gain over the first table**; the tenth above has both builds on 
 | p99 in the control run; in the launch, ms | 23.4, 21.2, 20.5; 32.5, 28.8, 28.0 | 22.0, 21.4, 20.8; 30.6, 30.6, 26.6 |
 | Ratio (target: 1.2) | 1.39, 1.36, 1.36 | 1.39, 1.43, 1.28 |
 | Handover, Mbit/s | 385, 383, 369 | 383, 380, 368 |
+
+## The question for the third full run
+
+Since the second, [copies go before slow fills](../design/copies-before-fills.md), fills carry their lease, and [clients and gateways shed load](../design/overload.md). A tenth showed no gain in p99 from the first, and cannot show the memory
+overhead or the starved machines of 120 gateways. Does `fleet` keep its "must hold" on two new seeds, with more margin than 0.01? And does `fleet-routed` pass at all, if its generators run on the nodes' VMs, whose downlinks and cores are mostly idle?
+
+## The third table
+
+`0416ac3d` on 246 new VMs of 4 cores, whose mean steal time was 8 to 9%, against 3.5% in the second table. The columns are all five runs, in their order. **The VMs were assigned anew after the first two, by their steal time in the
+earlier runs,** which is part of the later results. The gateways of `fleet` got the best VMs. The routed generators ran on the nodes' VMs: at first the worse half, and then the better half. A copy of 2 MB to every VM overlapped the control runs of
+the first routed run. No answer was wrong.
+
+| | Limit | `fleet`, 29901 (void) | Routed, 29901 | `fleet`, 29902 | Routed, 29902 | `fleet`, 29903 |
+|---|---|---|---|---|---|---|
+| **Typical read:** without caches; steady; in the launch, ms | 3.3 cold | 17; 16; 16 | 25; 11; 12 | 15; 14; 16 | 22; 9; 12 | 16; 15; 16 |
+| Its stages in the launch: lag, client, gateway, fetch, body | | 0.6, 0.8, 0.1, 14.7, 0.1 | 0.6, 5.3, 0.1, 4.0, 1.7 | 0.6, 0.8, 0.1, 14.5, 0.1 | 0.6, 5.5, 0.1, 3.9, 1.8 | 0.6, 0.7, 0.1, 14.4, 0.1 |
+| **p99,** the same three, ms | about 20 | 2,414; infinite; 1,016 | 129; 78; 1,133 | 59; 97; **90** | 101; 62; 247 | 66; 66; **71** |
+| **Ratio;** in the first 20 s; of cold reads then | 1 | none | 14.5; 10.1; 8.4 | **1.52; 2.47; 2.65** | 3.99; 2.24; 2.07 | **1.07; 1.21; 1.23** |
+| p99 by generator, steady: median, p90 | | 52, 176 | 65, 97 | 46, 92 | 53, 59 | 53, 78 |
+| The same in the launch, and the last | | 62, 115, infinite | 74, 233, infinite | 57, 127, 1,264 | 79, 117, infinite | 58, 80, 317 |
+| Stages of the slowest 1% | | 6, 335, 40, 187, 1 | 8, 1,337, 0, 6, 266 | 4, 61, 42, 145, 0 | 7, 774, 0, 13, 155 | 2, 6, 6, 92, 0 |
+| Failed reads, the same three, % | 0 | 0.68; 3.3; **0.84** | 0; 0; **0.35** | 0; 0.19; one read | 0; 0; **0.26** | 0.009; 0; 0 |
+| Generators with over 100 failures in the launch; their steal time, % | | 1; 54 | 5; 21 to 48 | 0 | 2; 33 and 57 | 0 |
+| The controller starts the epoch; the last member reports it, s | 0.1 | 2.7; 5.2 | 3.2; 6.0 | 2.9; 5.1 | 2.7; 4.9 | 1.9; 3.9 |
+| New owners that hold their data by 45 s, of 100 | all by 9 s | 50 | 28 | 67 | 43 | 68 |
+| Gateway VMs (median): Gimbal, generator, tunnel and other, steal, idle, % | | 14, 8, 23, 5, 49 | 11, 0, 24, 4, 58 | 14, 8, 23, 6, 48 | 11, 0, 24, 8, 56 | 14, 8, 23, 5, 49 |
+| Node VMs, the same | | 18, 0, 22, 5, 52 | 12, 10, 33, 4, 38 | 18, 0, 22, 6, 54 | 12, 10, 33, 4, 39 | 18, 0, 22, 8, 51 |
+| Cores of Gimbal | 16 | 155 | 114 | 155 | 115 | 157 |
+| Largest gateway beyond its cache, MiB | | 794 | 488 | 667 | 488 | 328 |
+
+- **`fleet` keeps every "must hold" on two seeds of three.** On the last it also meets the targets for the ratios, the errors and the cores. That ratio is flattered by a steady p99 of 66 ms, which is mostly steal time and the tunnels.
+- **What the changes gained,** against other VMs and so without alternation: 155 cores instead of 183, and a median generator's p99 in the launch of 57 to 62 ms instead of 69 to 76. The peak 7 to 8 s after the epoch's start is gone.
+  They cost node traffic: the uplinks are 46% in use instead of 30%, and the handover is later, with a median of 28 to 42 s instead of 20 to 25.
+- **Every failure is that of a few VMs that lose a third to two thirds of their CPU time.** In `fleet` such a VM also runs the generator, whose retries then take more of its cores than the gateway does.
+  Four of them went from refusals to timeouts and stayed there, and one did not recover when its steal time fell under 10% ([bug 509](../bugs/bug-509-fleet-latency.md)). Whether delayed refusals hasten that step was not tested on these VMs.
+- **Routing now hides starved gateways.** With gateways at up to 63% of steal time, no routed control run failed a read, against 7.8% before. A generator on a starved VM cannot receive its 1 Gbit/s. Its client sheds the excess and recovers,
+  but two such generators are 1.6% of the reads, and set the p99. **So `fleet-routed` fails both runs,** and this network cannot show 160,000 reads/s.
+- **The typical read is unchanged:** 10 of its 14.4 ms are one copy on one link of 160 Mbit/s.

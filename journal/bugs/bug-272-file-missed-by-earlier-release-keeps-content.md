@@ -1,4 +1,4 @@
-# Bug 272: a returned file that an earlier release missed keeps deleted content (open)
+# Bug 272: a returned file that an earlier release missed keeps deleted content (closed with bug 255)
 
 - **Found by** the model that fixed [bug 180](bug-180-reopen-erases-restore-after-upgrade.md), as the cost of that fix. It is the remainder of bug 255.
 - **Symptom.** A file that went missing under an earlier release is put back under a running node. Its content stays until the node restarts.

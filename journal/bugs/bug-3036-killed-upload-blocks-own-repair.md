@@ -1,4 +1,4 @@
-# Bug 3036 (open, as part of bug 3033): a killed upload took the space for its own repair
+# Bug 3036 (closed with bug 3033): a killed upload took the space for its own repair
 
 - **Found by** the model tester `inode`, with `inode-killed-upload-blocks-own-repair`. The fix of bug 182 caused it.
 - **Symptom.** A node whose store had once been replaced had room for one pair of 25 MB, and was killed while it received it. It kept the partial pair, and stayed `catching_up` for 330 s.

@@ -1,4 +1,4 @@
-# Bug 3049 (open, as part of bug 3033): a second restart brought back bug 3036
+# Bug 3049 (closed with bug 3033): a second restart brought back bug 3036
 
 - **Found by** the model tester `extentmap`, with `extentmap-second-restart-keeps-killed-upload`.
 - **Symptom.** After the kill of bug 3036, the node restarted again within 2 s. It kept 14 MB of the aborted pair, and stayed `catching_up` for 330 s.

@@ -45,3 +45,7 @@ One further run with its control runs had ratios of 2.26, 2.24 (cold) and 2.03 (
 
 `fleet` [kept its limits on two seeds](../benchmarks/fleet-breakdown.md#the-second-table), with a worst ratio of 2.99, on VMs that were selected for little steal time. The bug stays open for that margin, and because a gateway
 whose VM is starved still refuses its reads, which failed up to 0.2% of a control run's.
+
+Refusals now yield the cores, which lets such a gateway recover in more cases, but not in all ([overload.md](../design/overload.md#the-gateway)).
+
+At `0416ac3d`, `fleet` passed on two seeds, and failed 0.84% of its reads on a third, nearly all at one starved gateway. [Its table](../benchmarks/fleet-breakdown.md#the-third-table) has the figures.

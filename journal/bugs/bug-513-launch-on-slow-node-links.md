@@ -11,7 +11,7 @@
 | 250 nodes at 5 Mbit/s | **infinite**, 2.68, **infinite** | 1.73, 2.07, 1.47 |
 
 - **Cause.** With a median of 3 MB, the launch's 290 MB do not fit in 200 MB of caches, and the nodes' links are overloaded for as long as it lasts. The run at 10 Mbit/s was not traced.
-- **Fix.** Partial: a crowd that fits now settles in the caches, and `gimbal prewarm` removes [the first seconds](#the-first-seconds). See [large-launches.md](../design/large-launches.md).
+- **Fix.** Partial: a crowd that fits now settles in the caches, one that does not keeps most of them, and `gimbal prewarm` removes [the first seconds](#the-first-seconds). See [large-launches.md](../design/large-launches.md).
 - **Expected failure.** TestLaunchThatExceedsTheCachesKeepsItsLatency.
 
 The fourth cluster repeated the [retry storm on full cores](../design/admission.md), whose refusals once took 2,038 ms: `overload --duration 45s` with blobs of 200 to 400 KB.

@@ -1,6 +1,6 @@
 # Bug 5782: the start of a lean rebuild delays reads on busy cores
 
-- **Status:** open, and improved with bug 5622: one run at full size had [a ratio of 1.2](../design/epoch-start.md#result). It was what remained of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
+- **Status:** open, and improved with bug 5622: one run at full size had [a ratio of 1.2](../design/epoch-start.md#result). A second, at `a8f6e91c` for 25 s with 3 GB and seed 29331 on 20 reserved cores of a shared machine, had 1.00 and 1.08 (p99 24 and 22 ms). It was what remained of [bug 5781](bug-5781-lean-rebuild-delays-reads.md).
 - **Cause.** Not isolated, but it needs the scenario's core limit, and ends within 8 s. Every node is a new owner at once, and connects to all others, so it is probably
   [bug 5622](bug-5622-rebuild-saturates-the-cores.md) for a single lost node.
 - **Test.** `TestLeanRebuildOfANodeKeepsTheLatency`. At its scale of 0.25, beside the seven other scenarios of `test/latency`, it had a ratio of 6.4 at `38c63f8c`, with a load average above 300.
@@ -20,3 +20,5 @@ Each row is one run of `bench rebuild-node --scale 0.3 --duration 20s` with 1.8 
 **After the fixes** of [bug 5900](bug-5900-all-blobs-at-risk.md) and of the pacer, and with recycled buffers, no read failed in the 9 runs of the comparison. They were not measured apart. On 6 cores the ratio was 1.2 to 1.6.
 On 4 cores, 84 to 89% busy during the rebuild, it was 1.3 to 2.99, where `full` had 1.0 to 1.7 but restored a tenth as much. Probably every node runs at the pacer's minimum there, and in `full` only one.
 [The comparison](../design/lean-layout.md#the-default) has the figures.
+
+**At `0416ac3d`,** `rebuild-node --scale 0.25` had a ratio of 2.11 on one seed. Two more were void at 20% steal time, with 6.69 and 3.61. See [the fourth benchmarks](../benchmarks/fourth-benchmarks.md).

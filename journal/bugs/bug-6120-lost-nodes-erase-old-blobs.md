@@ -6,3 +6,5 @@
 - **Cost.** A lost node that returns after the retention also keeps the blobs that were deleted meanwhile, until it is wiped or activated.
 - **Not covered.** Nodes that ran on empty disks at the declaration keep their slots, and their real disks look like snapshots. The limits say so.
 - **Tests.** `TestFloorLostNodesKeepTheOnlyPairsOfAnOldBlob`, `TestFloorLostNodeRevivesNoBlobAndDeletesItOnceActivated`.
+
+The fix of [bug 6300](bug-6300-real-disks-erase-old-blobs.md) has replaced this one and its tests.

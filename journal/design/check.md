@@ -165,7 +165,7 @@ No run failed, and none was repeated.
 | `6ffbce4` | Separate machines, seed 9541: four power losses and a partition; seed 9542: one phase, and 6 faults of S3 | 0 violations; 16,319 requests with 9541 |
 | `54aa37b` | One machine for 600 s, seed 9543; an upgrade with `--rollback`, 9544; S3, 9545 | 0 violations in 83,817, 28,217 and 8,230 requests |
 | `d074020` | Seeds 9551 to 9559, in the next table | 0 violations in 295,683 requests and 13,571 to S3 |
-| `ad24ac3` | Seeds 9561 to 9569, as in [the manual](../../docs/internals/check.md#results) | 0 violations in 268,198 requests and 10,340 to S3 |
+| `ad24ac3` | Seeds 9561 to 9569, as in [their table](#the-check-of-ad24ac3) | 0 violations in 268,198 requests and 10,340 to S3 |
 
 | | One machine | Each phase once | Separate machines | Upgrade from `40aec3d` |
 |---|---|---|---|---|
@@ -225,3 +225,93 @@ faulty gateway, and again none otherwise. Seed 2006 had 2.9%.
   The simulation's disk is stricter about directories.
 - The check does not measure memory, and its 200 extra clients are not the thousands of connections that `43a42b5` is for.
 - Nodes lie to gateways and peers, but not to the controller, and forge no acknowledgement. The simulation does both.
+
+## Violations, faults and phases
+
+As of `d74b435e`. [The manual](../../docs/internals/check.md) has the outline.
+
+A write without a definite answer may take effect at any later time, but may not undo a write that began after it ended.
+A write that gets 404 or 409 has no effect on a live reference.
+The time limits exclude gaps of over 75 ms between a gateway's answers to `/healthz`, which is polled every 25 ms.
+
+| Violation | Meaning |
+|---|---|
+| `wrong_bytes`, `short_body` | A body differs from the content, or ends early without a transport error. |
+| `false_404`, `unreadable` | A blob gets 404, or is refused for 30 s, although the caller may see a certified reference that has not expired and cannot have been deleted. |
+| `served_after_delete`, `served_after_expiry` | Content is served 60 s after the deletion, or over 100 ms after the expiry, of the last reference. |
+| `served_after_404` | Content is served 60 s after a 404 that no upload, and no deletion in progress, can have undone. |
+| `served_private`, `cacheable_private` | A private blob is served to a caller without a reference, or without `Cache-Control: private, no-store`. |
+| `invalid_certificate` | A certificate has a bad signature, ID, size or expiry. |
+| `shortened_life`, `removed_expiry` | A reference expires before its earlier certificate, or never, although its owner did not ask for that. |
+| `revived_reference` | A request without content certifies a reference that is not live. |
+| `changed_visibility`, `false_409`, `missing_409` | An upload changes a live reference's visibility, gets 409 without a conflict, or publishes its owner's private blob by default. |
+| `unwritable` | An upload that must succeed is refused for 30 s. |
+| `hang` | A read gets no byte for 11 s, or takes 30 s. |
+| `slow_refusal` | A read gets 503 after more than 1 s. |
+| `missing_retry_after`, `unexpected_status` | A 503 lacks `Retry-After`, or the status is not one that the request allows. |
+
+The cluster has 18 nodes, 2 standby nodes, 3 gateways (one without a cache), an edge, which gets a quarter of the requests, and 3 controllers, with 64 shards and 4 partitions.
+A rotation starts about every 0.7 s, without waiting for the previous handover. [Leases](../../docs/internals/whole-copies.md#leases) so last seconds, and the edge is too near to ask for any: the [simulation](../../docs/internals/simulation.md) tests those.
+`--layout lean` sets the first [storage layout](../../docs/operations.md#storage-layout), and `--convert` switches it every 6 s.
+
+| Random fault, for up to 4 s | Effect |
+|---|---|
+| `kill`, `pause` | SIGKILL or SIGSTOP. |
+| `partition` | Packets to or from all addresses, or a random half, are dropped in one direction or both. |
+| `cut_from_ROLE`, `cut_to_ROLE` | A firewall stops the connections from, or to, every process of one role. All others work. |
+| `slow_uplink` | The node sends 0.5 Mbit/s. |
+| `wipe`, `old_disk` | A restart with an empty disk, or with an earlier copy of it. |
+| `corrupt` | A restart with changed bytes in half of the files, and then a wipe. |
+| `full_disk`, `failed_disk`, `hung_disk` | Every write fails with `ENOSPC` or `EIO`, or blocks. Heartbeats continue. |
+| `lie_bits` | A flipped bit in each reply's payload, and in some headers. |
+| `lie_absent` | The node claims a fresh and empty index, and tells former owners to delete everything. |
+| `lie_stale` | It omits new blobs, and presents the oldest record of the others as live and public. |
+| `lie_metadata` | It sends forged records, and the records, proofs, metadata and slivers of other replies. |
+| `controller_…`, `gateway_…`, `edge_…` | One process of that role is killed, paused, partitioned or cut. A controller also gets `wipe` and `old_disk`. |
+
+| Phase | Faults | Requirement |
+|---|---|---|
+| `f_shards_fail` | Random node faults on exactly `f` shards, during a handover | Every gateway stores and reads blobs. |
+| `all_controllers_kill`, `all_controllers_wipe` | No controller runs; they return with or without their disks | The same |
+| `f_owners_down` | The owners of exactly `f` shards are killed or paused | The same, and a right verdict |
+| `f_owners_pause_in_handover` | They are paused, and a rotation starts | No request of any kind is refused. |
+| `standby_gray` | The standby nodes are cut off or have bad disks | A rotation gives them no slot. |
+| `half_owners_down`, `most_owners_down`, `half_owners_gray` | 50% or 80% of the owners are down, cut off or have bad disks | A right verdict |
+| `most_disks_empty`, `half_disks_old` | 80% restart on empty disks, or 50% on old ones, until the real ones return | The same |
+| `all_nodes_pause`, `all_nodes_lie`, `all_processes_kill` | As named | Only the rules |
+| `overload` | Every uplink is slow, and 200 more clients read | The same |
+| `abandoned_writes`, `abandoned_edge_writes` | A gateway or the edge is paused. Clients time out there with a deletion, an upload or a `publish`, and send conflicting writes to another. | The same |
+
+A verdict is right if, within 30 s, `health` in `gimbal status` agrees with a read and an upload in every partition, and
+`spare_shard_count` is `f` less the shards that the check has broken.
+
+## The check of `ad24ac3`
+
+All runs were on virtual machines, and each passed at its first attempt.
+
+| | One machine | Each phase once | Separate machines | Upgrade from `40aec3d` |
+|---|---|---|---|---|
+| Seeds, duration | 9561 and 9562, 480 s each | 9563, 9564 | 9569, 330 s | 9565 to 9567 |
+| Faults | 230 random, 23 phases | 15 phases | Listed below | Two orders by role, and a random one with `--rollback` |
+| Last epoch | 134, 122 | 6, 11 | 133 | 7 to 13 |
+| Requests | 130,942 | 35,817 | 50,281 | 51,158 |
+| Certificates | 18,796 | 3,818 | 8,077 | 10,487 |
+| Writes with unknown outcome | 468 | 238 | 15 | 0 |
+| Reads of saved blobs (attempts that failed) | 65,233 (325) | 21,563 (563) | 23,794 (28) | 30,655 (0) |
+| Reads of private blobs by others | 14,805 | 3,404 | 7,637 | 808 |
+| Verdicts checked | 14 | 8 | | |
+| Slowest 503 of a read | 0.81 s | 0.82 s | 0.81 s | |
+| Violations | 0 | 0 | 0 | 0 |
+
+On one machine, every failed read of a saved blob met a fault of its own gateway, or a phase that allows refusals.
+
+The separate machines were five with four nodes each, three of which also ran a controller, two gateways and the checker, with the default 64 shards
+and 256 partitions, and `--upload-period 50ms --large-upload-period 10s`. The cluster had been created by `40aec3d` and upgraded under load.
+
+| Fault | Extent |
+|---|---|
+| Power loss, which drops unsynced writes | All five machines six times, twice together with the gateways and once within a second of a restart; one of them once more |
+| A machine cut off for 12 s | One way from the other nodes, one way from the gateways, and entirely |
+| A clock wrong by three days | A gateway's behind for 60 s; one machine's ahead for 40 s |
+
+The S3 history of `GIMBAL_S3_HISTORY=9568,120` had 10,340 requests, and was linearizable.

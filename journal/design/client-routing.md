@@ -25,6 +25,18 @@ seven of eight gateways ([lab-scenarios.md](lab-scenarios.md#routed-reads)). The
 
 A routed read has `X-Routed`, or a substitute would fill from the very owner that the client avoids. A load balancer needs the header too, because its hash is another.
 
+## The resulting rules
+
+| The owner | The client |
+|---|---|
+| Refuses the connection, or answers `unavailable` | Asks the next gateway in the blob's order at once. |
+| Is silent, also to a probe | Asks the next after 50 ms plus eight usual round trips, and resumes a download there; later if that one is slow too, or the download has just moved. Returns once a probe is answered promptly. |
+| Answers far later than usual, or stalls in a body of up to 10 MiB | Asks the next, for at most 5% of the reads, and sooner if the owner was slow before. |
+| Is slow or overloaded more often than the others | Avoids it for 0.1 to 5 s at a time, and then sends it one read at a time until it is fast. |
+| Has over 16 open reads plus three times the others' mean | Sends further ones to the next, so a very hot blob spreads. |
+
+The browser client sends no probes. It asks the next gateway after a failure, or within the same budget of 5% after 0.3 s plus four mean responses, and avoids the loser for 10 s.
+
 ## Results
 
 `--duration 20s --set settle=0s` at full size on a quiet machine with 32 cores, seed 55602, one run each. Background reads:

@@ -128,3 +128,30 @@ every slot checked, 125 of 1,500 seeds had a voter whose acceptance was stored b
 - An acceptance that was sent after a later committee had been signed was never compared with that committee.
 
 The stricter checker passes 1,500 seeds. Without the merge of acceptances, it and the old one both fail 60 of 100.
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/protocol.md) has the outline.
+
+| Step | Needs |
+|---|---|
+| Send an acceptance, or sign a committee | `2f + 1` witnesses that store the checkpoint with that acceptance or the reserved epoch number. In a new epoch, `2f + 1` previous witnesses must also have its committee. |
+| The same, while more than `f` witnesses are down or cannot write | A majority, so that dead nodes can be evicted. |
+| Send an acceptance while the witnesses do not answer (from format 2 on) | `2f + 1` owners of its own partition that store the checkpoint, and whose predecessors have the committee. The leader need not have recovered, but must know of no other leader's reservation. |
+| Sign a committee, in addition | `2f + 1` owners that store the reservation, in each partition with an unaccepted owner, or in all if a number is skipped. `f + 1` suffice where more than `f` are down. |
+| Act as a new leader otherwise | The state of `2f + 1` witnesses that hold a checkpoint, or else of every member. No timeout lowers this. |
+
+With at most `f` failed shards, the first and last quorums share an honest, intact node. A new leader therefore finds every
+witnessed acceptance, and skips an epoch number that may have been signed. It finds the others before it signs, since it reads a node's checkpoint before replacing it.
+A wiped node holds no checkpoint, so former witnesses that
+were wiped as standby nodes cannot confirm an old state. For the same reason the first epoch waits for every member.
+The [list of admins](../../docs/operations.md#admins) is in the checkpoint, with a copy in the policy. A leader merges every list that it sees: for each name,
+the latest enrollment wins, and at equal epochs its revocation.
+
+Raft assumes that no log is rolled back, so with several controllers none resumes its stored etcd log. If the others have a leader, a starting controller
+has it hand over to a follower, and copies the log. Otherwise it reduces its log to a *state snapshot*: the last state, with its log position, in the file `etcd.seed`.
+A majority of such controllers bootstraps an etcd cluster with a new ID, whose first leader stores the snapshot with the highest position. A controller that was
+paused or cut off meanwhile cannot exchange Raft messages with that cluster, and joins it like a starting one.
+
+A controller with a hung disk or without outgoing connections answers the others, but never reduces its log. The majority waits 10 s for it, or 30 s if
+no majority has a snapshot, and then bootstraps the cluster without it. The first controller in `--peer` order bootstraps it, and that role passes to the next one every 10 s.

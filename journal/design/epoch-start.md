@@ -25,6 +25,7 @@ left the burst of repairs, even with the pacer held at its minimum. And the poll
    **Tried first:** admitting polls through the pacer. At its minimum that is one handshake a second, so a second rule had to force them anyway.
 3. Above twice its target, the pacer falls at once from the *used* rate. A link-limited handover had a rate of three times its usage, and so ignored three times the target.
 4. Every node defers its next heartbeat and its loops by up to a thousand times its core delay, at most 1.5 s. Neither this nor 2 applies if writes need the new owners for a quorum.
+   A read of an absent blob ends the heartbeat's deferral ([bug 6550](../bugs/bug-6550-deferred-heartbeats-refuse-reads.md)).
    **Removed again:** a new slow start in each epoch (`c6b8bed4`). Change 3 had always acted earlier, and rapid epochs would have held the rate at its start.
 5. [The minimum rate rises while it limits the work](../bugs/bug-5901-pacer-starves-work.md). So only started shared pairs still skip the pacer after 2 s.
 

@@ -33,7 +33,7 @@ items are decryption (0.5 core), copies (0.7), BLAKE3 (0.3) and encryption (0.3)
 | One node fetch | 991, 1,309 | Tenth of `fleet`: p99 21 ms without caches, 27 with them, ratio 2.17 (seed 102) |
 | 2 ms, or one node fetch for 2 s after the median node had a queue | 3,360, 4,453 | Fills fell from 142,000 to 28,000 on a tenth with 120 gateways |
 | 2 ms, or the excess of the fetches' mean time over its usual value | Equal to the first row, within the noise | Tenth: control p99 20.5 ms, ratio 1.14 (seed 2601). `launch-wide`: cache ratio 1.39 (seed 2604) |
-| **The excess over 4/3 of the usual value, and probes count twice** | Not compared | [Benchmarks](../../docs/benchmarks.md) |
+| **The excess over 4/3 of the usual value, and probes count twice** | Not compared | [Benchmarks](../benchmarks/benchmarks-d074020.md#against-the-first-version) |
 
 The second rule has a stable failure. Busy cores raise the overhead without any queue on the links, so fills stop, and the fetches that replace them cost more CPU time. The third
 rule's tenth also has the hedge below and cheaper node writes. A peer's first sample now replaces its mean, and gateways connect ahead, because

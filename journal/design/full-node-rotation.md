@@ -175,3 +175,23 @@ With two threads per node instead of one, the worst p99 was 20 ms, not 40. Only 
 The device wrote 0.23 bytes for each byte returned, and 0.19 with 32 clients, which share syncs (500 of 1,000 standard blobs, 64 shards). By arithmetic, zeroing the two edge blocks of each pair is
 up to 0.15, and two syncs on each node the rest. The store alone had [0.07](space-reclamation.md), when it erased all pairs at once and neighbours shared their edges. Aligned pairs would have no edges, and take 0.6x more at 200 KB.
 The processes' own counters, which `density` prints, gave twice the device's figure.
+
+## Planning values
+
+[Sizing](../../docs/sizing.md#the-hourly-schedule) rounds the results above to these values.
+
+| Input | Planning value | Measured on |
+|---|---|---|
+| Handover beside reads of 90 MB/s, from a quarter of the time to its deadline | The disk's sequential rate: 1.35 GB/s here. It starts at a seventh of that rate. | [9 GB, a disk of 1.3 GB/s at either end, the scheduler set to that stage](#a-handover-beside-reads) |
+| Handover without reads | 90% of the disk's rate; 2.8 GB/s in memory | [Disks of 1.8 GB/s; 30 GB, both nodes on 16 cores](#results) |
+| Bytes written per byte moved, with the index and the release | 1.03 | [Pairs of 100 KB](#results) |
+| Bytes written per byte deleted | 0.25, and up to 0.03 for compaction | [Pairs of 60 KB](#bulk-deletion) |
+| Index work when a node is replaced | 1 minute | [2.6 million tiny pairs](#results) |
+
+| Writes to a machine's disks | Calculation | TB a day |
+|---|---|---|
+| Rotations | 6.75 TB × 0.1 × 24 × 1.03 | 16.7 |
+| Uploads, if blobs live for 30 days | 6.75 TB / 30 | 0.23 |
+| Erasing as much | 0.23 TB × 0.25 | 0.06 |
+| Compaction. A release deletes files or punches holes, and a segment is copied once under 1/32 of it is live. | 0.23 TB / 31 | 0.01 |
+| In all | | 17: 1.7 drive writes a day on 10 TB, or 31 PB in five years |

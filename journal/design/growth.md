@@ -83,8 +83,25 @@ The index stayed at 2,100 to 2,200 records. A node's memory grew most, by 9%, fr
 `gimbal-lab soak --seed 28031` at `6e073247`, once, on a machine whose load average fell from over 200 to under 20 halfway, with later peaks. **It failed:** 9 of 223,958 reads got 503, in four bursts that coincided with that other load,
 and a node's descriptors rose from 117 to 182 and its goroutines from 138 to 202. None of 75,841 uploads and 72,227 deletions failed. The index stayed at 4,100 to 5,000 records, and the gateways and the controller were flat. A node's memory rose by 6%.
 
-The descriptors probably follow the handover's rate, which rose tenfold with the free cores: a fast handover opens up to 8 connections to a source, which stay for 5 minutes. In a new cluster on the calm machine, three nodes
-reached 157 to 183 descriptors within 3 minutes, with at most 6 connections per peer, and had about as many a minute later. An hour on a quiet machine has not been run.
+**The descriptors** were [a fast handover's further connections](../bugs/bug-6430-handover-connections-stay-open.md), which stayed for 5 minutes. They were bounded: in a run of 70 rotations they rose to 148, and fell again when the handovers slowed.
+
+**The failed reads** recurred twice in 53,077 when two soaks and other programs shared 8 saturated cores. In those 10 s the median write of 1 KB took 380 to 650 ms instead of 3, and the gateway refused reads that it could not admit
+in time, as promise 3 requires. The first run's process logs are gone, so the same cause is inferred for it.
+
+**Wrong guess: that `nice -n -15` reserves cores.** With `sched_autogroup_enabled`, it ranks a process only within its session. The soak needs a session of its own, and -15 in `/proc/self/autogroup`.
+
+With both changes, `gimbal-lab soak --seed 29503 --rotations 125` passed in 38 minutes, once, on 8 such cores of a machine with a load average of 50 to 450. None of 140,866 reads, 47,563 uploads and 45,299 deletions failed.
+
+| After the first fifth | Node | Gateway | Controller |
+|---|---|---|---|
+| Descriptors | 102 to 106 | 96 to 97 | 70 to 72 |
+| Goroutines | 119 to 123 | 168 to 170 | 95 to 112 |
+| Memory, MiB | 94 to 103, still rising by 0.3 in the last tenth | 152 to 156 | 73 to 75 |
+
+The index had 4,200 to 4,500 records, a handover took 1.9 to 6.7 s, and p99 was 11 to 16 ms.
+
+**The full hour passes at `0416ac3d`** (seed 29550, once, in the same way): 200 rotations, with no failure among 224,525 reads, 75,906 uploads and 72,292 deletions. All twelve trends are flat by the soak's rule.
+A node's memory went from 102 MiB after the first fifth to 108, and the p99 of a tenth was 9.7 to 14.2 ms, higher in the last two.
 
 ## What stops it next
 

@@ -156,3 +156,34 @@ The target of 50 µs is **missed**. The profile of the second row, in µs per pa
 | Both: the release, part of which precedes the completion | 4.9 | |
 
 The rest is the Go runtime, the transport and the source's other work. Skipping signatures is the only single change that would reach the target.
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/protocol.md) has the outline.
+
+A node follows the index of each partition in which it owns a slot, will own one, or has not yet released one. It hashes the index's records
+in a trie over their ID and reference: a leaf has at most 64 records, and any other trie node 16 children. Two nodes compare their
+roots, descend where the hashes differ, and send only the records that the other lacks. A first hash covers the roots of all the partitions that they share. Each new
+record's signature is checked, in batches. In format 1, an XOR digest stands for the root hash.
+
+A new owner's round starts after a random delay of up to 0.8 s, or as soon as a read needs its vote. The controller batches acceptances for up to 1 s, unless a
+partition lacks its quorum without them. A round starts when the process starts, when the node gains a slot, and every 14 to 22 s. In between, the node compares
+with up to two random peers about every 2 s, which finds missed writes.
+
+From format 2 on, a node ignores a record of a retired writer key if `2f + 1` shards lack it, and a gateway reads or builds on one only if `f + 1` hold it. A write ignores that key's
+reservations from its fifth lookup on.
+A node defers such a record while fewer than `2f + 1` shards answer and fewer than `f + 1` hold it. A node that holds one hears of it from the peers that ignore it. It repeats the check, and atomically restores the records that it had replaced.
+A new owner asks `f + 1` shards about each such record, which is about 4 KB of traffic per record with 64 shards.
+
+If `2f + 1` shards answer and do not refute it, the node merges the record only if `f + 1` hold it or have lost their index. Otherwise it is *undecided*: it may be certified or forged.
+The node stores up to 131,072 such records beside its index, and checks them again every 5 s. A round counts no peer that offers more.
+
+| Request | Effect of an undecided record |
+|---|---|
+| Index sync | The peer gets it with the digests, in pages of 1,024, and checks it before it counts that index. |
+| Record check | The node denies it only for shards that have denied it before, since an earlier owner of any other may have acknowledged it. |
+| Read | The node abstains if the record would change the answer. It sends no revocation list from which the record would be missing. |
+| Lookup of a write | The record bounds the generation. A shard that cannot deny it votes with it, but is not among its `f + 1` holders. |
+
+If a write has no quorum without such votes after 1 s, it commits above their records, and keeps their expiry. A deletion always can. An upload or addition must conflict with the visibility of neither
+state, and an extension or publication also needs the reference to be live in both.

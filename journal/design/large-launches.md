@@ -42,3 +42,64 @@ An edge gets a private blob because the signed policy names its audience. Reader
 | `launch-large` | 121, 2,121 | 17.6 | 2,163 | 0.55 | 514 |
 
 No read failed, and the slowest refusal took 808 ms. The targets of 3, 1.5 and 900 ms are missed. In `launch-large` the demand exceeds the links, and refused reads succeed at a retry. The earlier policy was not run there.
+
+## A crowd that exceeds the caches
+
+In `launch-large`, caches that held only the crowd would miss 30% of its reads. They missed about half, so the links stayed full and p99 grew with the length of the run.
+Such a crowd never stops returning, so aging ran at its mean limit: a half-life of 0.9 s, for blobs that are read every 1.8 s. The policy was then LRU, and each background miss evicted a part of the crowd.
+
+The prototypes (`5605eea`) replay the lab's schedules at `--scale 0.25` through the `cache` package, after a control run. Node bytes are a percentage of capacity, as the mean of seeds 29601 to 29606.
+p99 is that of one FIFO link in 120 s, as the median and the worst seed.
+
+| Aging | `launch-large`: first second; settled | p99, ms | `launch-large-cached`: seconds 1 to 3; settled | p99, ms | `launch`: first second |
+|---|---|---|---|---|---|
+| Before | 114; 91 | 1,900; 3,630 | 75; 39 | 150; 272 | 72 |
+| Large fills cause none | 119; 85 | 860; 1,760 | 94; 31 | 310; 649 | 78 |
+| Also only by the first return of an entry without hits, with ghosts of 8 capacities | 122; 78 | 920; 1,527 | 95; 32 | 300; 686 | 93 |
+| Only entries without a ghost raise the mean limit | 115; 89 | 1,290; 2,867 | 86; 33 | 140; 457 | 73 |
+| At most one half-life in 3 s, after the burst | 115; 79 | 560; 995 | 75; 38 | 150; 272 | 72 |
+| **The same, for blobs above 2 MiB** | 114; 81 | 660; 1,038 | 75; 39 | 150; 272 | 72 |
+
+- Each rule that counts bytes trades the first seconds against the settled state, and so did aging by the rise of the returns' share. Only time tells the two apart: in a launch, a cache turns over three times as fast.
+- The limit in time has the same cost where the steady traffic already reaches it. With links four times as fast and the same caches, the first second of `launch` rose from 72 to 98%. The restriction to large blobs makes
+  that 78%, and leaves workloads of small blobs unchanged. At that speed, the worst p99 of `launch-large-cached` still rises from 272 to 348 ms, and the median one of `launch-large` falls to 930.
+- Wrong guess: that deferral, which affects most reads of this size, causes the tail. In the model below, p99 without it was 1 to 22% lower in `launch-large`, but 9 to 22% higher when prewarmed.
+
+A second prototype runs two real gateways and downloaders against mock nodes in virtual time, with the slow link and blind retries, but no rotation. For 50 s of `launch-large`:
+
+| Before, after | Seed 29601 | 29602 | 29604 | 29605 |
+|---|---|---|---|---|
+| Background p99, ms | 1,060, 983 | 814, 830 | 760, 572 | 772, 602 |
+| Refusals | 791, 341 | 273, 227 | 122, 0 | 108, 2 |
+| Node bytes per byte | 0.59, 0.54 | 0.58, 0.54 | 0.58, 0.54 | 0.57, 0.55 |
+
+On real processes the gain is smaller, since reads that wait already share their fetches. `launch-large --scale 0.25 --duration 55s --skip-control`, 59557e9 and the change at the same time on 10 reserved cores:
+
+| Before, after | Seed 29611 | 29612 | 29613 |
+|---|---|---|---|
+| Background p99, ms | 1,277, 1,026 | 1,179, 1,089 | 769, 682 |
+| Crowd's p99, ms | 1,277, 832 | 1,067, 996 | 761, 636 |
+| Refusals | 1,631, 626 | 1,211, 953 | 252, 23 |
+| Failed reads, of about 3,400 | 6, 0 | 1, **2** | 0, 0 |
+| Node bytes per byte | 0.615, 0.617 | 0.633, 0.618 | 0.583, 0.568 |
+
+One seed of three meets the targets of 900 ms and no failed read.
+
+With the change, runs of 25 s on seeds 29614 and 29615 gave `launch-large-cached` ratios of 3.57 (80 and 287 ms) and 3.27 (99 and 323 ms), and `launch-large-prewarmed` 1.89 (97 and 183 ms) on the second.
+The first seed's prewarming was refused: its 75 blobs hash so unevenly that one gateway owns 239 of their 330 MB, and may pin 180.
+
+## What remains
+
+The first 5 s, in which each blob must cross the links once. An ideal cache that knows the future, before one FIFO link, against the model in virtual time (20 s, before the change):
+
+| Background p99: ideal, model, ms | Seed 29601 | 29602 | 29603 |
+|---|---|---|---|
+| Control run | 77, 80 | 70, 74 | 70, 76 |
+| `launch-large-cached` | 296, 296 | 563, 647 | 228, 341 |
+| `launch-large-prewarmed` | 79, 144 | 117, 172 | 75, 127 |
+| `launch-large` | 714, 1,530 | 620, 1,217 | 311, 594 |
+
+- With enough cache, the ideal ratio is 3.3 to 8, so an unannounced launch cannot meet 3 in order of arrival.
+- Prewarmed, the pins leave 115 of 400 MB to the background, whose node bytes rise by two thirds. The ideal ratio is 1.0 to 1.7, and the model's 1.7 to 2.3. One FIFO link with the model's own misses gives 101, 133 and 92 ms, or 1.3 to 2.0. The other 35 to 43 ms were not traced.
+- When the backlog passes about 700 ms, one refusal starts the [overload mode](admission.md), and all waiting reads retry every 50 ms in random order. A few use up their 27 attempts. Without that mode, two seeds had 72 and 40 refusals
+  instead of 734 and 614, and no failed read instead of 3 and 2. `overload` needs the mode in order to recover, so it stays.

@@ -66,6 +66,9 @@ All runs are single ones on 16 cores of a shared machine with a load average of 
 | Final, with a corpus and caches of 27%, which miss 37% of the reads instead of 28% | 25 | 84% | 1.37 | 19.9 | 2% |
 
 `fleet-routed --scale 0.05 --duration 20s` had 63% of copies and 1.55 to 1.89 ms, its handover included, before the final policy. The target of 1 ms is not shown.
+
+At 59557e9, one run of `aged-routed --scale 0.03 --seed 29620 --set settle=0s` on 10 reserved cores met every target. Fresh and after 25 rotations, copies served 95 and 97% of the fetches,
+a read took 0.87 and 0.84 ms of CPU time, and p99 was 17.9 and 19.5 ms. The slowest 1% are copies that wait at their holder.
 In the last row, one gateway skipped the holder in 17% of its fetches although only two of its copies had timed out. [Suspicions sustained each other](../bugs/bug-5722-suspicions-displace-copies.md).
 The changes below were not timed by themselves, and `launch` was not run.
 
@@ -84,3 +87,32 @@ Private reads needed no change. In `peers --work read-small` they already used c
 - A blob that was published or lost a reference reads slivers until the next epoch, and one with an abandoned reservation until its next write.
 - A lease can be 15 epochs old. From about 3 million deletions in 24 epochs the lists cover less, and a read then triggers the renewal.
 - Every twelfth epoch scans a partition's index, even if it moves nothing.
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/whole-copies.md) has the outline.
+
+It does so unless the copy would take over 16 ms longer than the slivers, or over 16 ms of a limited link, as 200 KB do below 100 Mbit/s.
+The holder declines if its queue of reads would exceed those 16 ms (up to 32 ms where slivers are slow), or if its own link is under half as fast as needed. Later slivers overtake a copy. A copy that takes three times as long as the slivers, and a hedge delay beyond those 16 ms, is cancelled, and
+its holder is [reported](../../docs/internals/read-path.md#choosing-the-source) as late. At least one read per 250 ms takes the slivers, which keeps the comparison current.
+`gimbal_copy_reads_total` counts hits and misses.
+
+| Event | Effect |
+|---|---|
+| An upload is certified | The gateway sends the copy. |
+| The holder lacks a copy: after a move, a lost disk, an upgrade or damage | It decodes one from `f + 1` slivers, as handover traffic, once the slot has its pairs. A source serves its copies until then. |
+| The blob's references change | The holder requests a lease on the longest public one, or else the longest private one. |
+| Every 12 epochs, or 6 hours | It checks all its copies, and renews the leases of 4 epochs or more. |
+| The last reference is deleted, or the slot is complete elsewhere | The node removes the copy at once. A source learns of a deletion only by its index sync. |
+| The blob expires | The node removes it within 10 minutes. |
+| Free space falls below half of the node's stored bytes | Copies may take a tenth of it. Below a third, the node removes all if they take a fifth. So it reports their space as free. |
+
+Each node has one gateway, by rendezvous hashing, which holds a call open for its requests of up to 128 records. The gateway asks every owner about
+the whole batch, and seals the records that a quorum confirms. A new lease thus depends on neither the old one nor the holder.
+
+Whatever ends a record early is past the first two generations of its [era](../../docs/internals/protocol.md#the-tombstone-floor), and names the epoch in which it began. A tombstone of format 1 has
+no epoch, so a tombstone of the reserved owner `/` precedes it. Each node lists the blobs of such records for the last 24 epochs, and at most since the floor's era.
+A gateway or an edge merges these **revocation lists** into one table per partition, and accepts a lease only if all of these hold:
+
+An [edge](../../docs/edge.md) keeps a lease with each cached result. It gets the copy's or, if the round trip is 20 ms or more, one from a lookup
+that the miss awaits for at most half a round trip, or half of its remaining time. The revocation of a gateway ends all earlier leases.

@@ -85,6 +85,11 @@ These are counts, from one run each unless a range is given.
 
 **Wrong guess:** that the 3.10 of Vanterra's corpus misses the target. Its 5% of small blobs keep both slivers. The worst large blob is the one whose third group holds a single byte, but costs 4 KB of hashes on each shard.
 
+## Slivers on fewer shards
+
+Keeping primary slivers on only 47 of 64 shards (`--required-shards`) **was not built,** so `required_shard_count` is always the shard count. Its targets are therefore missed: 2.25 stored bytes per byte, 55% of a rotation's
+bytes, and a node's replacement in under 60 minutes. At the [sizing guide's](../../docs/sizing.md#the-hourly-schedule) rate, that takes 72 minutes in `lean` and would take 57. The rate is from runs of about 10 s; no handover ran for 10 minutes on a real disk.
+
 ## Handover and repair times
 
 [The sizing guide](../../docs/sizing.md#full-or-lean) has the results of `gimbal-lab bench FILE --skip-control --set cluster.layout=LAYOUT`, with seeds 5965 and 5969, and with `replace` and `lose_zone` as the other actions:

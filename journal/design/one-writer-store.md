@@ -55,3 +55,36 @@ the migration and the reader for `import` take what the guessing did.
 | Deletions while a segment is missing | `TestSegmentThatWasAbsentDuringADeletionIsSetAside` |
 | Zeroed pairs that are kept for a copy | None: `TestZeroedPairIsErasedLikeAnyDamagedOne` |
 | Restored index tables | None: `TestRemovedTableOrMarkerRequiresReopen` |
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/disk-format.md) has the outline.
+
+- A segment leaves the list when its file is removed, missing, short or replaced. The store erases nothing in an unlisted file. It copies the pairs
+  that the index still refers to, and moves the file to `lost+found/`, like anything else in `segments/`. It looks every 10 s.
+- Numbers are never reused. A store that starts empty or old continues from the Unix time in milliseconds.
+- A rebuilt or old index reads the files that it cannot explain. It lists one that has an intact pair, can be synced and read, and does not end within a pair.
+- The first start after an earlier release reads the files that its keys `m`, `c`, `h` and `l` mark as returned, and indexes their intact pairs. It lists
+  every file except those of them that still have unexplained bytes, and deletes `h` and `n`.
+
+| Fault | Result |
+|---|---|
+| Wrong checksum, zeros included | The pair is dropped and erased, and the node repairs it. The store then verifies the last block of every other pair of that segment. |
+| Short or missing segment, missing `segments/` | The same, but the segment leaves the list, so nothing in it is erased. |
+| A segment is overwritten with an older copy | The next start erases its garbage again. |
+| A segment cannot be opened or read, or its `stat` fails, on a disk that otherwise works | The pair is dropped and repaired, but its bytes stay until it is replaced, deleted, expired or confirmed by the slot's next owner. It is retried every 2 s, and indexed again once it is readable. Beyond 65,536 such pairs, the segment leaves the list. |
+| The copy of the counters cannot be written | Commits are refused, and the disk counts as failed. |
+| The data directory is mounted, unmounted or replaced under a running node | The node changes nothing in the new directory, and exits within 1 s. |
+| A log or the manifest of the index is removed or replaced under a running node | Checked after every sync (of the logs, only those written), every 2 s and at the shutdown. A log's changes are written to a table. For the manifest, writes stop and the store reopens. |
+| A table or marker of the index is removed under a running node | Checked every 2 s. The store reopens, and rebuilds the index. |
+| Corrupt or missing index, or repeated `EIO` in it on a disk that otherwise works | The index is set aside and rebuilt. |
+| Write error or full disk | New pairs and commits are refused. Reads and deletions continue, also after a restart: the node gives up `membership/reserve` to store a new committee, and a full write buffer still admits changes of blobs that have or need pairs. Writes resume within 2 s of the disk's recovery. |
+| Writes fail, and direct reads of up to four segments all fail or take over 5 s | No pair is dropped. The node reports its disk as unreadable, and its shards count neither in `status` nor in `at-risk`. |
+| Any other read error in the index at startup | The node changes nothing. It retries after `EIO`, and otherwise exits with the error. |
+
+To rebuild the index, the store reads all segments before the node serves again. A pair starts with its metadata, which names the blob, and only
+one shard's checksum matches it. Every pair whose checksums are all right is indexed, and the format key is written last. The records then come from
+the peers, as for an empty disk. Only after that sync is a pair without a live record collected.
+
+A process first replaces `identity/store-counters`, which has 8 bytes for each integer, by renaming, unless its disk is full, and then overwrites it in place.
+A shorter copy is first padded with zeros, which readers ignore.

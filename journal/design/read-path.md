@@ -183,3 +183,28 @@ packages that replace them have 6,260, plus 450 in `liveness`. Fairness, audienc
 write keeps its stripe until the timeout. With 64 MiB of read memory and 400 stalled clients in virtual time, 161 of 400 small cold reads were refused when
 the clients had distinct addresses, 186 when they shared the reader's, and none when they shared another. `40aec3d` refused none. A viewer at 30 KB/s needs
 8.5 s for a stripe, so no short timeout separates the two; a write that could release its stripe and resume would.
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/read-path.md) has the outline.
+
+While the nodes' uplinks are full, each 16 MiB of a blob has a *cache owner* among the gateways, by rendezvous hashing. A miss asks
+it first, which is a *fill*, so the nodes send a popular stripe once and the caches add up. A fill may add 2 ms to a read, or as much as fetches
+from the nodes are slower than usual, or four times what the median owner adds, up to three such fetches. A gateway skips an owner that adds more, and measures it with empty fills. If an owner does not answer
+even those, or sends nothing for 3 s, the fill is cancelled and the nodes are asked. That also happens with a quarter of the time left, if a fetch from the nodes
+fits in it. Otherwise a second fetch would only add to their backlog, and the read's retry joins the fill. An owner that answers but does not deliver, while the nodes
+do, then gets one fill after 1 s, and at doubling intervals of up to 30 s. An owner ends a read's fill once no node has replied to any of its fetches for 300 ms.
+A gateway that reaches too few shards refuses fills.
+
+An owner whose own uplink is limited *delegates* its first miss: it refuses the fill ahead of all queued replies, and the caller asks the nodes. At the second miss
+it *recalls* the stripes from that caller, and caches them. So a blob that is read once crosses no link between gateways.
+
+| Situation | Rule |
+|---|---|
+| A node falls silent, or takes three times the prediction | It is *hedged*: another node is asked too, within a budget of 10% more bytes. That happens after 20 to 250 ms, later while the median node has a queue or the latest replies are slow, and in a third of the time for a fetch's last few requests. |
+| A burst leaves a backlog on the links or the cores | The largest fetches are *deferred*: they leave the admission window and request nothing until the queues and response times fall, or 40% of their time is left. Nothing is deferred while over a quarter of the nodes have failed. |
+| Owners of more than `f` shards fail, and no other has the blob | The read is refused at once. |
+| A node is the last that a fetch waits for, and is hedged | The gateway reports it to the other gateways, which avoid it until their own probe succeeds. All gateways together report at most 5% of the nodes per second, after a burst of 8 each. |
+| A node looks slow or has failed | Reads avoid it, and single slivers probe it until it recovers. |
+| A slot is moving, or being rebuilt | Its source, or another shard, is asked until the slot is complete, then its owner. |
+| A stripe does not match the blob ID | Its 4 MiB group is fetched again with hashes per sliver. The node at fault is reported, and is a last resort for 10 minutes. |

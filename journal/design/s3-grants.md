@@ -74,3 +74,32 @@ is the history of an abandoned upload behind a proxy. Three others pass now: Get
 | The tests of the collector's priorities | `TestS3WithdrawsAnObjectWhileOtherDeletionsStall`, `TestS3PublicDeletionsDoNotWaitForEachOther` |
 | The tests of retained tokens | `TestS3FinishesWithdrawalsWithoutAKeyOrTokenOfTheOwner` |
 | The tests of reservations and `--commit-timeout` | `TestS3WriteThatOutlastsAPruneFails`, `TestWriteCommitsBeforeTheMinimumPassesItOrNever` |
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/s3.md) has the outline.
+
+| Rule | Code in `internal/s3` |
+|---|---|
+| **Retention.** Each version, copies included, first gets a private reference `s3/CATALOG/SEQUENCE-RANDOM`, through the service token. | `commit.go` |
+| **Commit.** Once the client is confirmed, one transaction writes the row, the garbage and the outbox. It refuses a sequence below the catalog's minimum. | `catalog/commit.go` |
+| **Grants.** A public row names a public reference `s3/CATALOG/grant-RANDOM`. A write that leaves the same blob public keeps it, and every public write queues its add. Ending it replaces its adds with a tombstone. Its name is never used again. | `catalog/commit.go` |
+| **Adding.** An add follows the commit. After a 428 it continues only if a writing transaction then finds the grant in the row, so that any tombstone outranks its [reservation](../../docs/http-api.md#abandoned-writes). It names an era from before its entry was read, so it also gets a 428 if that tombstone may have been dropped. | `refsync/outbox.go` |
+| **Acknowledgement.** Before any success, a write executes all entries that its key had at its commit, tombstones first. A failed add counts as done if its grant has ended. DeleteBucket commits only when its bucket has none. | `refsync/outbox.go` |
+| **Leftovers.** Any instance executes entries and garbage that it has claimed in a committed write, which no failover can lose. | `refsync/queue.go` |
+| **Checkpoints.** The catalog names one reference, and replaces it within 10 s of a write. A catalog whose checkpoint has ended is an outdated copy, and becomes a backup. So is one whose checkpoint is unknown and from an era whose tombstones may be gone. A first checkpoint has no era, so a permanent record precedes its end. A restore ends all checkpoints. | `restore/checkpoint.go` |
+| **Reads by key** are authorized by the row. They use the service token for a private object, and after a 404 for a public one. | `gateways.go` |
+
+A request gets its sequence on arrival: the time of the catalog's machine in microseconds, but above that of every committed write. Each key
+and part stores the sequence, access key and date of its last write for a week, also if that write changed nothing. The date is `X-Amz-Date`, capped at the
+arrival, and counts only within one access key, and if it differs by over 5 s. A presigned request has none.
+
+| A write has | Result |
+|---|---|
+| Neither a lower sequence nor a lower date | It commits. |
+| A lower sequence and no higher date, and both writes are unconditional | It succeeds without effect, unless the later one would then have had another visibility. |
+| Anything else | 503, or 409 for a publication, which must not be retried |
+
+Such a row has one reference, `s3/RANDOM[/NUMBER]`. A private one stays as its retention reference, and a public one as its grant. The instances share a cursor
+over all rows, and give each public one the retention reference `s3/CATALOG/0-RANDOM`; a withdrawal does so first. That name is derived, so it counts as
+the row's before the row stores it. The schema's migration drops tables that every write of 81d8f49 needs, and none that a read needs.

@@ -90,7 +90,20 @@ boto3 signs with awscrt, which raises errors of its own. Single-drive MinIO pass
 
 ## Speed
 
-The target was twice MinIO's rate of GETs; [docs/s3.md](../../docs/s3.md#conformance-and-speed) has the runs and the method.
+The table has three runs of `scripts/benchmark-s3.sh` at `54ccb23`, which precedes [the present write path](../../docs/internals/s3.md), with servers and client on one 8-core AMD EPYC virtual machine and all data in
+memory. Gimbal is a default `gimbal up`. MinIO is RELEASE.2025-01-20, as 16 processes with 8 parity
+drives, and as one drive without redundancy. The client sends 32 signed requests at a time over 2,000 small objects, and 4 over 4 large ones.
+The host slowed down during the second run.
+
+| Requests per second | GET 200 KB | GET 100 MB | PUT 200 KB | PUT 100 MB |
+|---|---|---|---|---|
+| Gimbal, SQLite | 9,878, 10,760, 7,042 | 62, 62, 43 | 236, 246, 176 | 1.1, 1.2, 1.0 |
+| Gimbal, PostgreSQL | 10,325, 6,414, 7,352 | 58, 43, 43 | 236, 167, 187 | 1.1, 0.9, 1.0 |
+| Gimbal without the gateway's cache | 3,631, 2,091, 2,368 | 25, 17, 18 | 244, 168, 177 | 1.3, 0.9, 1.0 |
+| MinIO, 16 processes | 1,000, 769, 450 | 36, 33, 23 | 563, 503, 349 | 4.7, 4.0, 3.4 |
+| MinIO, one drive | 11,332, 10,147, 7,657 | 51, 50, 42 | 4,325, 3,791, 3,182 | 18, 17, 16 |
+
+The target was twice MinIO's rate of GETs.
 
 | Gimbal's rate over MinIO's | 200 KB | 100 MB |
 |---|---|---|

@@ -7,7 +7,7 @@ The target: a cached read through a signed URL costs at most 1.2 times the CPU t
 
 `go run ./scripts/signed-reads` against `gimbal up --edges 1`, with the edge on `GOMAXPROCS=4` and a TCP relay that delays its link to the gateway by 40 ms each way. A miss took
 88 to 92 ms, and a hit with a new token 1.0 to 1.6 ms, also after 55 to 115 s without a read. 16 connections read; a flood has 256 more. The machine was shared, at a load of 40 to 110 on 32 cores,
-so only CPU times compare across runs. Three alternating rounds each; `docs/benchmarks.md` has the final ones.
+so only CPU times compare across runs. Three alternating rounds each; [the benchmarks](../benchmarks/benchmarks-d074020.md#signed-reads) have the final ones.
 
 ## The cost of a signature
 

@@ -144,3 +144,41 @@ The exemption covers a real weakness: an accusation lasted until its sender rest
 at different times, each within `f`, can therefore add up to a conviction of an honest node. That node is quarantined and
 then evicted by an ordinary handover. Accusations now expire after 30 s, and each weighs the shards that its sender owned when it
 was made. The exemption is gone: a liar's shards now count as failed until its accusations have expired.
+
+## The runs in detail
+
+As of `d74b435e`. [The manual](../../docs/internals/simulation.md) has the outline.
+
+A seed chooses 4, 7 or 10 shards, 1 to 3 partitions, 4 to 9 nodes and about half of the kinds of fault. It has two
+gateways, which may have caches and fill them from each other. A quarter of the clusters start in format 1 and activate
+the latest at a random time. In each of two rounds, up to three owners send every kind of request for public and private references,
+while rotations and faults happen. `TestEdgeUnderRandomFaults` adds an edge 80 ms away, whose hits rest on leases; it runs 6 seeds by default.
+`TestRandomFaultsWithLayouts`, which `simulate` also runs, repeats a seed with blobs that can be lean, and changes the layout among the faults.
+`TestRandomFaultsWithFloor` repeats one with the shortest tombstone retention, disks from before it, and liars that offer dropped records.
+
+| Faults | Limit |
+|---|---|
+| Power loss of one node (also between two writes) or of all; gateway crash; pause; slow uplink; one-way and two-way partition; connection reset; refused, delayed and reordered requests; a commit that reaches a single node, also one whose precondition then ends; failing disk; empty mounts on all nodes | none |
+| Controller restart, wipe or rollback; a second leader; wrong clock on the controller or a gateway | none |
+| Wiped disk; old disk; corrupt or missing file; lying node; wrong clock on a node, if blobs expire | `f` shards per partition until the cluster converges |
+
+A liar may alter slivers, metadata, records and headers, deny blobs, replay old records, acknowledge or confirm what it does not store,
+stay silent, and mislead the controller.
+
+| When | Check |
+|---|---|
+| Every response | The [rules of the fault check](../../docs/internals/check.md#rules). Since the simulation sees every record, it also decides the races that those leave open, and requires a refusal within 1 s. |
+| Every reply of an honest node | No acknowledgement for an epoch behind the fence. A vote includes every certificate from before the node's restart or its index sync. |
+| A sample of acknowledgements | The record and the pair survive a power loss at that instant. |
+| Always | No node reports a blob as lost, except in format 1, after a write of it failed in format 1, or while all nodes run on empty mounts. |
+| Every committee | An epoch has only one. |
+| Several times per round | With every disk reduced to its synced state, no stored pair of a live blob is gone, unless its shard has failed. |
+| A quarter of the rounds | Faults hit at most `f` shards, and no request may be refused at all, except as the [limits](../../docs/limits.md) allow, such as a 503 `superseded` of a write that overlaps a conflicting one. |
+| Before a sixth of the rounds | Any number of nodes are down, cut off or have bad disks. After 30 s, `health` agrees with what clients get. |
+| After the temporary faults | Every saved blob is readable while liars still lie and up to `f` shards are down. |
+| After all faults | Convergence: every owner has every record and pair, no other node has any pair, and no node that never lied is in quarantine. No damaged pair is left. |
+| An eighth of the seeds | After deleting every blob, no segment file remains. |
+
+`simulate 1 --output FILE` keeps the binary. On any machine, `GIMBAL_SIMULATION_SEEDS=N GOGC=off GOMAXPROCS=1 FILE -test.run=TestRandomFaults` then runs seed `N`.
+
+At `ad24ac3`, all of seeds 1300001 to 1320000 passed.

@@ -33,6 +33,30 @@ At 200 KB, dropping the timer for one stripe over HTTP/1.1 took the ratio from 1
 Single steps are within the noise of these shared cores. In the profile, the mux took about 4 µs, since it escapes, cleans and unescapes the token, and matches twice for a trailing
 wildcard; its replacement takes 0.9, and a timer 1.3. What remains: the token 3 µs (SHA-256 and a cache miss), the manifest's reader 2.5, and `net/url` on the longer path 1.5.
 
+### Allocations and cache misses
+
+At 1 KB the ratio was still [1.24](../benchmarks/uploads-sites-and-age.md#a-cached-read-through-a-signed-site). `perf` of the edge, with public reads subtracted, showed no large item, so several small ones went. No check changed.
+The gains are those of the functions in one profile before and one after, on loaded cores, where a public read took 50 to 54 µs. They are rough, since the load varied.
+
+| Change | µs above a public read, before; after |
+|---|---|
+| `parseRead` keeps a path of only unreserved characters from `net/url` | 2.1; 0.1 |
+| The direct match passes its wildcards in a struct. `SetPathValue` allocates a map. | 1.1; 0.2 |
+| A cached token holds its blob ID and shares its issuer's and owner's names, the cache has 32 shards instead of 256, and the token is hashed from the stack | 3.2; 2.0, half of it the map's cache misses |
+| A result's age is read once per hit, and an edge's tickets take one allocation instead of four | Not measured apart |
+
+`scripts/signed-reads -short -reads 10000 -rounds 26 -size 1000`, without the first round, with 10,000 known tokens and an edge of 4 threads. The builds alternated, with priority on 10 cores, at a load average of 90 to 130 and without steal time.
+
+| Means of 25 rounds | Public, CPU µs | Signed site | Ratio | With a shared file |
+|---|---|---|---|---|
+| Before (ae5a767f) | 41.1, 40.1, 40.8 | 49.8, 49.6, 48.3 | 1.21, 1.24, 1.19 | 1.22, 1.24, 1.21 |
+| After | 42.1, 40.6, 38.3 | 48.0, 46.9, 44.0 | **1.14, 1.16, 1.15** | 1.15, 1.17, 1.12 |
+| After, 200 KB; one run of 30 rounds | 57.8 | 62.8 | **1.09** | 1.11 |
+
+Single rounds still exceed 1.2: the upper quartiles at 1 KB are 1.21 to 1.27. A token's first use [still misses the target](signed-tokens.md#the-cost-of-a-signature).
+The first attempt lacked the first row and the single read of the age, and was not enough: 1.22 and 1.15, against 1.19 and 1.22, in 40 rounds each.
+`BenchmarkCachedRead` has the handler alone. There that attempt took a signed site read from 6,380 to 5,781 allocated bytes.
+
 ## Many files
 
 `site put` is bound by the cluster's CPU, not by the client: 2,000 files took the same time with `--parallel` 32 and 128. Per file, 18 nodes and a gateway used 10 ms for a new one, 22 for a reference

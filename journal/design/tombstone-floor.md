@@ -1,6 +1,6 @@
 # The tombstone floor
 
-Built for format 3. The model is `test/models/floor.go`, and it has had one [review](../reviews/tombstone-floor.md), and the code a [test](../reviews/tombstone-floor-code.md). [What the code changed](#what-the-code-changed) amends the rules below, and is not in the model.
+Built for format 3. The model is `test/models/floor.go`, and it has had one [review](../reviews/tombstone-floor.md), and the code a [test](../reviews/tombstone-floor-code.md). [What the code changed](#what-the-code-changed) amends the rules below. [The second test](../reviews/tombstone-floor-loss.md) says which of those changes the models have.
 
 With blobs deleted after 30 days, a node gains 30 million tombstones a year: 6 GB, and over 10 minutes per handover. If a node just drops one, a liar sends it the deleted record again.
 If it refuses old records instead, no new owner gets a saved blob. A record alone cannot show which of the two it is.
@@ -174,6 +174,31 @@ Left as it is, with the reason:
 - **A liar among the `f + 1` compared shards** can make a new owner ask about every old record.
 - **A first checkpoint that was never stored** gets no permanent record. So after a restore of a catalog that has never served, another raw copy of it is recognised only for the retention.
 
+## A lack is no proof of a deletion
+
+Rules 4 and 5 take a synced index's lack of an old record for its tombstone. After `declare-lost` of more than `f` shards, an index is synced and lacks saved records (bugs 6120 and 6300).
+
+| Option | Judgement |
+|---|---|
+| A lost node removes nothing (the fix of bug 6120) | It misses nodes that keep their slots, and took a report field, a warning and a guard of `activate`. |
+| Such a disk refuses to catch up | Two real disks of four would stop all writes. |
+| Unlist the segments of those pairs | It copies nothing of them, but duplicates their live neighbours. An old store also lists such a file again at its next start, and then collects its pairs. |
+| **Copy the record and its pairs to `lost+found/` before removing them** | One rule for catching up, refutation and release. The copies replace the originals in batches, so it needs little free space. By itself (794cc6b6), it also keeps every blob that was deleted while a disk was away for the retention. |
+| **And only if a loss has followed the record** | A round that does without more than `f` indexes records its epoch, and polls spread the highest. A liar can raise it, which only restores the previous row. Earlier releases recorded no loss, so era 0 always counts. |
+| The controller signs that epoch | No liar could raise it. But a running node learns of its declaration from a heartbeat, and would have to wait for an epoch that may need its vote. |
+
+An archive has the marker of its index, so rule 7 decides whether it restores references. An old store loses its markers, so it keeps each under another key. That ends when the index merges an old live record, which a liar may have replayed.
+
+## A hidden deletion
+
+A liar can undo a 404 that followed a deletion without a 204 (see [above](#what-gets-weaker)). These remedies were only reasoned, and none is built:
+
+| Option | Why not |
+|---|---|
+| Stop taking a tombstone from one sender some eras before its drop | The liar gives it to A just before that cutoff, and with A to B just before the drop. Each further stage excludes one liar, so it takes `f + 1` stages in which every node hears every other. That is Byzantine agreement, and one silent node would stop it. |
+| Keep a tombstone for the retention from its arrival | The liar gives it to B just before A drops it. The window is then short, but each tombstone needs a time of its own, and tries differ for days. |
+| Certify the deletion before a 404 | A read cannot tell whether it was certified, so every 404 would be a write. Edges and gateways without a writer key have none. |
+
 ## Measured
 
 Two clusters of `gimbal up --nodes 4 --standby 1 --shards 4 --partitions 16 --tombstone-retention 2m`, once, on 32 cores with a load of 100 to 300. Each node holds every record.
@@ -207,3 +232,24 @@ The first scripts missed `floor-purge-quorum`, because honest answers decided be
 | 6001, load 300 | No violation in 20,574 requests, up to the floor's era 1. The run failed, because a wiped node still lacked 316 pairs after 2 minutes. The cause was not isolated. |
 | 6001, load 150 | No violation in 78,951 requests, past the floor's era 17. One phase failed: four reads got 503 within 4 s of their blob's deletion, with `f` shards paused in a handover. No era began then, and the blob's records were not old. |
 | 6002, load 100 to 300 | Passed: no violation in 75,205 requests, up to the floor's era 19. |
+
+## The rules as built
+
+[The manual](../../docs/internals/protocol.md) has the outline.
+
+| Rule | Code |
+|---|---|
+| The controller starts an era after a seventh of `--tombstone-retention`, once every owner, voter and source has markers of the present one. The era is in the checkpoint, and no node adopts a lower one. | `control/era.go` |
+| No owner acknowledges a generation below the base. A reference with a record of an earlier era skips the first two generations. A first upload with an expiry reserves the base, so that a failed one of an earlier era gets no lease meanwhile. | `gateway/upload/plan.go` |
+| A synced index treats an old tombstone, reservation, withdrawal or settlement as absent, and an old record that expired 7 days ago. It keeps that of an unnamed reference while the blob's format 1 reference lives. | `reconcile/gc/floor.go` |
+| A marker names the era of its round, and counts only from the floor's era on. | `node/store/marker.go` |
+| A synced index takes an old record of a key that it lacks only from `f + 1` synced shards. It removes one whose key `2f + 1` accepted owners lack. A new owner waits for those answers. | `antientropy/old_records.go` |
+| An index without a marker merges everything until its round has a quorum. It then admits no more old records, and removes those whose key `f + 1` synced shards lack. | `antientropy/catch_up.go` |
+| A round without more than `f` indexes raises the loss epoch, and each poll or check takes over the peer's. A live record from that epoch or earlier, or from era 0, is archived before it is removed or its pair released. | `antientropy/round.go`, `store/loss_epoch.go`, `gc/set_aside.go` |
+| A lookup or listing ignores an old record unless `f + 1` shards have some record of the reference. An old precondition counts only in an index that has it. | `wire/old_records.go` |
+| Revocation lists, and so leases, cover no epoch before the floor's era. | `node/revocations.go` |
+| An import takes old records only from an index whose marker counts, by its era and its epoch, and gives them to every owner. | `importer/old_records.go` |
+| A first generation needs no 428 only if the request's `X-Era` is above the floor's. Without that header, the gateway confirms that the client is waiting. | `gateway/upload/caller.go` |
+
+Two records of one reference merge to the higher (generation, expiry). Merges can be repeated and reordered. An index drops a
+record only below a tombstone of all the blob's references, below the [floor](../../docs/internals/protocol.md#the-tombstone-floor), or if it has generation 0 and expired 7 days ago by both clocks of [invariant I4](../../docs/internals/protocol.md#invariants).

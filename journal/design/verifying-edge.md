@@ -59,3 +59,16 @@ Here a state only reorders the gateways, the load bound has no memory, and a slo
 | Tokens | `TestEdgeSharesPrivateContentOnlyWithItsAudience` |
 | Uploads at a silent or stopping gateway | `TestEdgeRefusesAnUploadWhoseGatewayFallsSilent`, `TestGatewayFinishesAForwardedUploadBeforeItStops` |
 | Ranges, preconditions, errors, connections (`service-edge-cacheable-errors`, `service-edge-exhausts-descriptors`, `client-edge-spools-get-body`) | The gateway's own, since the code is the same; `TestEdgeServesTheAPIOfAGateway`, `TestEdgeReadsNoBodyOfARequestWithoutAToken` |
+
+## Failover as built
+
+As of `d74b435e`.
+
+| The owner | The edge |
+|---|---|
+| Is dead, paused or unreachable | Asks the next gateway within about three round trips plus 40 ms, and skips the owner until it answers a probe, and for up to 5 s if that recurs. |
+| Hears no node for 100 ms, is not ready, or is draining | Asks the next gateway, and skips the owner while that lasts. |
+| Is slow to answer or to send, or refuses the read | Asks the next gateway too, for at most 5% of the requests. |
+| Takes over three times as long as the next, or has over three times the others' open requests | Skips it for 0.1 to 5 s. |
+
+If all gateways have the same fault, or all wait for busy nodes, each blob stays with its owner.

@@ -203,3 +203,21 @@ Once the silent shards answer, `f + 1` holders lift it, or `2f + 1` denials allo
 | Each pair is labelled as older or newer than the suspension. | A rebuilt pair is newer. If nobody reads a saved blob, disk losses over months turn its holders into `2f + 1` denials, and the tombstone **deletes it**. |
 
 So a fix needs a decision that the nodes make promptly and by themselves, as in the rules above. Today's 503 is safe, and a mistake in rule 3 is a false 404 or a published private blob. It stays open.
+
+## The rules as built
+
+As of `d74b435e`. [The manual](../../docs/internals/protocol.md) has the outline.
+
+1. A write that will sign a new record sends an *intent* with its lock: a signed record with the reference, generation and expiry. Index syncs and handovers carry it.
+2. An owner makes the intent durable, and then checks that the reference is live (for an addition, that the caller can read the blob), or that it has only missed the unexpired precondition.
+   The gateway signs once `2f + 1` shards of one epoch have said so. Every 404 includes an honest one of them.
+3. An owner does not call the blob or the reference absent to the intent's audience until the intent has expired or ended. No commit record ends it. The audience of a publication is only its owner.
+4. A gateway that will not sign ends its intent with a *withdrawal*. One that holds a certificate signs a *settlement*, which ends the reference's intents with at most that generation and expiry.
+   A private one ends no public intent. A deletion is settled before its response if an owner reports an intent.
+5. A gateway whose lookup an intent has blocked for 250 ms *resolves* it. Each vote names a random one. If the reference's highest record is live, by the gateway's clock or the nodes', and not abandoned, it sends that to every owner.
+   Otherwise it reserves the next generation, checks again, and commits a tombstone. It settles that after 60 s, when nothing can serve a replaced record. A live private record, certified above
+   a public intent, takes the place of that tombstone.
+
+The 60 s are shorter if every shard acknowledges the tombstone and no slot has a source: each owner reports for how long it has held no unexpired record of the reference.
+
+Before format 3, an owner remembers the lock instead, in memory and for 10 minutes, and abstains until it has the record or a higher one. Without the lock, it refuses a commit whose precondition has ended.

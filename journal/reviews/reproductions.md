@@ -10,6 +10,33 @@ Model-tested. All 187 scripts of `shared/repro` ran at 9ff133c, ten at a time, w
 
 56 of them, for S3, edges, upgrades and the store, passed again at 20d0427, and so did `history-promises`.
 
+## The run at d74b435e
+
+All 187 ran again, six to eight at a time, with a load of up to 570, and with the adaptations below. 185 passed, and none showed a regression. Their times add up to 2.4 hours. 22 of them passed again at ebb8ae4e.
+This time an SQLite catalog had a backup key instead of `GIMBAL_S3_BACKUP_INTERVAL=0s`, and `history-promises` lacked the added rule for a public 201.
+
+| Failure | Class | Evidence |
+|---|---|---|
+| `scale-mass-loss-reported-as-none`: 46,443 of 90,000 after 240 s | Machine load | Side by side under more load, 81d8f49 and d74b435e each counted under 7,000. On 10 cores of its own, d49d5164 counted all in 100 s. |
+| `history-promises`: once, `at-risk` called a blob unreadable within `f` failures | Probably a limit, now [documented](../../docs/monitoring.md#blobs-at-risk) | That record was not kept. Four further runs had no violation, two of them with its seed, and one of those on 8 cores of its own. With `at-risk` running continuously, one of three runs showed it: two uploads of that blob overlapped the survey, which counts twice, and found it on one shard. |
+
+The three continuous runs, and one of 81d8f49 beside them, had a load of about 450, and all four broke the rules on refusals. One had 177 refusals of saved blobs by a gateway that restarted on an empty disk while all three controllers
+had lost theirs. It served 2 s after a leader had recovered. Rule R15 also rejects the code `superseded`, which 81d8f49 already documents.
+
+## Upgrades on real processes
+
+The repository's tests of the rolling upgrade, of the stopped upgrade and of the catalog's migration pass. They upgrade either the cluster or S3. These trials do both, by the changelog's steps.
+
+| From | Procedure | Runs | Result |
+|---|---|---|---|
+| 81d8f49, with SQLite, and with PostgreSQL | 13 processes, one at a time in a random order, under reads and writes; then `gimbal-s3` | 2 each | No failed read. With PostgreSQL, the old instance answered writes with 503 beside the new one, as step 10 says. |
+| 6a2f228, with SQLite | Stopped after a rotation | 2 | All blobs and objects intact |
+| 40aec3d | Stopped after a rotation | 2 | All blobs intact |
+| `gimbal up` of 81d8f49 | Restarted, converted to lean and read back | 2 | Intact in the second. The first did not wait for `GET /v1/format`, so `layout set` was refused. |
+
+The first three rows then converted to lean and rotated under load, and read everything back, also after a kill of all processes and with `f` nodes down. They had 63 to 179 public, private and deleted blobs of up to 21 MB,
+and with S3 80 to 123 objects, some withdrawn.
+
 ## Changed interfaces
 
 Copy `repro/` and `tools/` side by side, and change these.
@@ -71,3 +98,8 @@ This covers 1e9c076, 74b6772, e261894 and 835470b, and the promises, the history
 | `TestVerifiedAdditionCountsTheOtherShardsOfAnOwnerWhoseSourceFails` got five nodes | Stricter. With four it passed without the fix; with five it fails. |
 | The history checker allows a 409 without a visibility | Looser than the product: it also accepted one while the write's own reference was certainly live. That is a violation again. It still accepts one beside a public reference, and does not require the 409; the adapted `history-promises` checks both. |
 | `busy-cores.yaml` | Only a path in a comment changed. |
+
+## After the last fixes
+
+At `901a759a`, 191 of the 192 scripts passed, the five upgrades among them. `scale-mass-loss-reported-as-none` had counted 36,163 of 90,000 lost blobs when its time ended, beside other load. Alone on 10 cores, with another seed, it counted all in 80 s.
+On a fresh clone, `go run ./cmd/gimbal up` and its two `curl` commands worked, and `go test -short ./...` passed in 81 s. That also passed without root on 2 cores.

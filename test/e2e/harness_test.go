@@ -152,9 +152,11 @@ type processInfo struct {
 }
 
 func isRunning(pid int) bool {
-	// An orphan stays a zombie where the init process reaps nothing, as in many containers.
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	return syscall.Kill(pid, 0) == nil && !bytes.Contains(stat, []byte(") Z "))
+	// An orphan stays a zombie where the init process reaps nothing, as in many containers. The state is that of
+	// the main thread, and files, locks and sockets stay open until the other threads have exited too.
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	hasExited := bytes.Contains(status, []byte("\nState:\tZ")) && bytes.Contains(status, []byte("\nThreads:\t1\n"))
+	return syscall.Kill(pid, 0) == nil && !hasExited
 }
 
 func killProcess(t *testing.T, process processInfo) {

@@ -57,7 +57,7 @@ func TestS3WithdrawsAnObjectWhileOtherDeletionsStall(t *testing.T) {
 	catalogtest.RunOnEachDatabase(t, func(t *testing.T, newLocation catalogtest.NewLocation) {
 		s := startS3Setup(t, newLocation(t))
 		b := createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read")
-		const stalledCount = 48
+		const stalledCount, attemptTimeout = 48, 45 * time.Second
 		for index := range stalledCount {
 			require.NoError(t, b.putObject(strconv.Itoa(index), []byte("stalled")))
 		}
@@ -75,12 +75,16 @@ func TestS3WithdrawsAnObjectWhileOtherDeletionsStall(t *testing.T) {
 		})
 		waitForAllAttempts := func() {
 			require.Eventually(t, func() bool { return len(maps.Collect(attemptedGrants.Range)) == stalledCount },
-				45*time.Second, 50*time.Millisecond, "stalled deletions block the later ones")
+				attemptTimeout, 50*time.Millisecond, "stalled deletions block the later ones")
 		}
+		startTime := time.Now()
 		for index := range stalledCount {
+			// A burst could exceed the database's connections, and nothing repeats a refused request.
 			s.startSigned(t, http.MethodDelete, "/bucket/"+strconv.Itoa(index))
+			s.waitForStatusByKey(t, "/bucket/"+strconv.Itoa(index), http.StatusNotFound)
 		}
 		waitForAllAttempts()
+		require.Less(t, time.Since(startTime), attemptTimeout, "stalled deletions block the later ones")
 		require.NoError(t, b.setACL("acknowledged", privateACL))
 		s.requireAnonymousStatuses(t, "/bucket/acknowledged", []byte("acknowledged"), http.StatusForbidden, http.StatusNotFound)
 

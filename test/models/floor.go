@@ -10,25 +10,28 @@ import (
 
 // The variants of FloorModel. Each weakens one rule, except Every404IsFinal, which strengthens a property.
 const (
-	AnyOldRecordMerges      Variant = "a current index merges any old record"
-	NoOldRecordMerges       Variant = "a new owner ignores old records"
-	AnyOldVoteCounts        Variant = "a gateway believes one old record"
-	BehindIndexVotes        Variant = "an index stays current"
-	BehindIndexIsPeer       Variant = "a round counts an index that is behind"
-	NoPurge                 Variant = "catching up removes nothing"
-	CatchUpDropsRecords     Variant = "an index drops records while it catches up"
-	OneLackingShardPurges   Variant = "one lacking shard removes a record"
-	PurgeCountsPerRecord    Variant = "a shard with a lower record counts as lacking"
-	ReplacementCountsAsHeld Variant = "a shard with a higher record counts as a holder"
-	RoundSpansEras          Variant = "a round continues in the next era"
-	LowRankIsAcknowledged   Variant = "a rank below the base is acknowledged"
-	FloorIsBase             Variant = "the floor is the base"
-	RanksRestart            Variant = "ranks restart after the floor"
-	EraDecreases            Variant = "a restored controller lowers the era"
-	AnyIndexIsImported      Variant = "import accepts an index that is behind"
-	AddNamesNoEra           Variant = "the add of a grant names no era"
-	NoPinnedTombstone       Variant = "a legacy reference keeps no tombstone"
-	Every404IsFinal         Variant = "a 404 after a failed deletion is final"
+	AnyOldRecordMerges       Variant = "a current index merges any old record"
+	NoOldRecordMerges        Variant = "a new owner ignores old records"
+	AnyOldVoteCounts         Variant = "a gateway believes one old record"
+	BehindIndexVotes         Variant = "an index stays current"
+	BehindIndexIsPeer        Variant = "a round counts an index that is behind"
+	NoPurge                  Variant = "catching up removes nothing"
+	CatchUpDropsRecords      Variant = "an index drops records while it catches up"
+	OneLackingShardPurges    Variant = "one lacking shard removes a record"
+	PurgeCountsPerRecord     Variant = "a shard with a lower record counts as lacking"
+	ReplacementCountsAsHeld  Variant = "a shard with a higher record counts as a holder"
+	RoundSpansEras           Variant = "a round continues in the next era"
+	LowRankIsAcknowledged    Variant = "a rank below the base is acknowledged"
+	FloorIsBase              Variant = "the floor is the base"
+	RanksRestart             Variant = "ranks restart after the floor"
+	EraDecreases             Variant = "a restored controller lowers the era"
+	AnyIndexIsImported       Variant = "import accepts an index that is behind"
+	AddNamesNoEra            Variant = "the add of a grant names no era"
+	NoPinnedTombstone        Variant = "a legacy reference keeps no tombstone"
+	LateOldRecordMerges      Variant = "an old record merges between the verification and the marker"
+	ImportNeedsOnlyAQuorum   Variant = "an import of an old record succeeds on a quorum"
+	SuccessorSkipsOldRecords Variant = "a synced successor is accepted before it has checked old records"
+	Every404IsFinal          Variant = "a 404 after a failed deletion is final"
 )
 
 // FallThrough is the violation in which a repeated deletion would reach the legacy reference.
@@ -46,6 +49,8 @@ type FloorModel struct {
 	IsGrant bool
 	// HasLegacyReference pins the tombstones, until that reference ends.
 	HasLegacyReference bool
+	// StartsWithRestore starts with an old record that only the input of an import has.
+	StartsWithRestore bool
 }
 
 // ranksPerEra gives each era an unreserved first rank, a tombstone, a live rank and another tombstone.
@@ -127,7 +132,11 @@ func (s FloorState) String() string {
 }
 
 // GetInitialState implements Model.
-func (FloorModel) GetInitialState() FloorState {
+func (m FloorModel) GetInitialState() FloorState {
+	if m.StartsWithRestore {
+		synced, saved := floorIndex{syncedEra: 3}, floorRecord(2*ranksPerEra)
+		return FloorState{era: 3, signed: 1 << saved, nodes: [3]floorIndex{synced, synced, synced}, imported: floorIndex{record: saved, syncedEra: 3}}
+	}
 	synced := floorIndex{syncedEra: 1}
 	return FloorState{era: 1, nodes: [3]floorIndex{synced, synced, synced}}
 }
@@ -271,6 +280,7 @@ func (m FloorModel) VisitSuccessors(s FloorState, visit func(string, FloorState)
 	visitIf(m.Variant == EraDecreases && s.era > 1, "restore controller", func(s *FloorState) { s.era-- })
 	visitIf(m.hasLegacyReference(&s), "end legacy reference", func(s *FloorState) { s.hasLegacyEnded = true })
 	m.visitWrites(&s, visitIf)
+	m.visitRestore(&s, visitIf)
 	for index := range s.nodes {
 		m.visitMerges(&s, index, visitIf)
 		m.visitCatchUp(&s, index, visitIf)
@@ -363,6 +373,34 @@ func (m FloorModel) visitWrites(s *FloorState, visitIf floorStep) {
 	})
 }
 
+// visitRestore has the success of an import, and the handover to an index that has synced before that import.
+func (m FloorModel) visitRestore(s *FloorState, visitIf floorStep) {
+	if !m.StartsWithRestore || slices.ContainsFunc(s.nodes[:], func(n floorIndex) bool { return !m.isCurrent(s, n) }) {
+		return
+	}
+	saved, holderCount := s.signed.findHighest(floorRecord.isLive), 0
+	for _, n := range s.nodes {
+		if n.record == saved {
+			holderCount++
+		}
+	}
+	visitIf(holderCount == 3 || holderCount == 2 && m.Variant == ImportNeedsOnlyAQuorum, "certify write", func(s *FloorState) { s.certified |= 1 << saved })
+	for index := range s.nodes {
+		for omitted := range s.nodes {
+			visitIf(true, "accept successor", func(s *FloorState) {
+				successor := floorIndex{syncedEra: s.era}
+				m.mergeIndex(s, &successor, s.nodes[(omitted+1)%3])
+				m.mergeIndex(s, &successor, s.nodes[(omitted+2)%3])
+				// With one honest voter, the liar makes the record missing from f + 1.
+				if holderCount == 3 && m.Variant != SuccessorSkipsOldRecords {
+					successor.record = saved
+				}
+				s.nodes[index] = successor
+			})
+		}
+	}
+}
+
 func (m FloorModel) isPeer(s *FloorState, peer floorIndex) bool {
 	return m.isCurrent(s, peer) || m.Variant == BehindIndexIsPeer && peer.syncedEra != 0
 }
@@ -445,6 +483,9 @@ func (m FloorModel) visitCatchUp(s *FloorState, index int, visitIf floorStep) {
 			s.voter, s.nodes[index].syncedEra, s.nodes[index].isCatchingUp = floorIndex{}, s.era, false
 			if isPurged {
 				s.nodes[index].record = 0
+			}
+			if late := s.signed.findHighest(floorRecord.isLive); m.Variant == LateOldRecordMerges {
+				s.nodes[index].record = m.selectHigher(s.nodes[index].record, late)
 			}
 		})
 	}

@@ -47,6 +47,10 @@ func TestFloorRules(t *testing.T) {
 		{operations: "UD", model: FloorModel{Variant: AnyIndexIsImported, MaxEra: 3, HasImport: true}, isLarge: true, expectedViolation: Revival},
 		{operations: "UD", model: FloorModel{Variant: AddNamesNoEra, MaxEra: 3, IsGrant: true}, expectedViolation: Revival},
 		{operations: "UD", model: FloorModel{Variant: NoPinnedTombstone, MaxEra: 3, HasLegacyReference: true}, expectedViolation: FallThrough},
+		{operations: "UD", model: FloorModel{Variant: LateOldRecordMerges, MaxEra: 3}, expectedViolation: Revival},
+		{operations: "D", model: FloorModel{Variant: FinalRules, MaxEra: 5, StartsWithRestore: true}},
+		{model: FloorModel{Variant: ImportNeedsOnlyAQuorum, MaxEra: 3, StartsWithRestore: true}, expectedViolation: LostWrite},
+		{model: FloorModel{Variant: SuccessorSkipsOldRecords, MaxEra: 3, StartsWithRestore: true}, expectedViolation: LostWrite},
 		{operations: "UD", model: FloorModel{Variant: Every404IsFinal, MaxEra: 3}, expectedViolation: Revival},
 	} {
 		m := c.model
@@ -64,6 +68,43 @@ func TestFloorRules(t *testing.T) {
 				t.Errorf("violation is %q, expected %q", result.Violation, c.expectedViolation)
 			}
 			for _, action := range []string{"certify write", "start era", "hand over", "poll peer"} {
+				if c.expectedViolation == "" && !result.Actions[action] {
+					t.Errorf("action %q was never enabled", action)
+				}
+			}
+		})
+	}
+}
+
+func TestFloorLossRules(t *testing.T) {
+	for _, c := range []struct {
+		model             FloorLossModel
+		isLarge           bool
+		expectedViolation string
+	}{
+		{model: FloorLossModel{Variant: FinalRules, MaxEra: 3}},
+		{model: FloorLossModel{Variant: FinalRules, MaxEra: 4}, isLarge: true},
+		{model: FloorLossModel{Variant: FinalRules, MaxEra: 3, HasOtherReference: true}, isLarge: true},
+		{model: FloorLossModel{Variant: LackProvesDeletion, MaxEra: 3}, expectedViolation: ErasedSavedPair},
+		{model: FloorLossModel{Variant: ReleaseErasesUnknown, MaxEra: 3}, expectedViolation: ErasedSavedPair},
+		{model: FloorLossModel{Variant: LossIsNotInherited, MaxEra: 3}, expectedViolation: ErasedSavedPair},
+		{model: FloorLossModel{Variant: OnlyTotalLossCounts, MaxEra: 3}, expectedViolation: ErasedSavedPair},
+		{model: FloorLossModel{Variant: EveryLackIsSetAside, MaxEra: 3}, expectedViolation: NeedlessArchive},
+		{model: FloorLossModel{Variant: LastMarkerSurvives, MaxEra: 3, HasOtherReference: true}, isLarge: true, expectedViolation: Revival},
+		{model: FloorLossModel{Variant: AnyArchiveIsRestored, MaxEra: 3}, expectedViolation: Revival},
+		{model: FloorLossModel{Variant: MarkerEraIsTakenForAge, MaxEra: 4}, isLarge: true, expectedViolation: Revival},
+	} {
+		t.Run(fmt.Sprintf("%+v", c.model), func(t *testing.T) {
+			if c.isLarge && !*searchesLargeModels {
+				t.Skip("needs -large")
+			}
+			t.Parallel()
+			result := SearchStates(c.model)
+			t.Logf("%s: %d states, %d steps\n%s", t.Name(), result.StateCount, len(result.Schedule), strings.Join(result.Schedule, "\n"))
+			if result.Violation != c.expectedViolation {
+				t.Errorf("violation is %q, expected %q", result.Violation, c.expectedViolation)
+			}
+			for _, action := range []string{"declare lost", "return disk", "release pair", "import archive"} {
 				if c.expectedViolation == "" && !result.Actions[action] {
 					t.Errorf("action %q was never enabled", action)
 				}

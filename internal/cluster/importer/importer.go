@@ -100,7 +100,7 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 		indexOutcomes: map[blob.ID]Outcome{}, unknownResults: map[blob.ID][]Result{},
 	}
 	// Pairs follow the records, since an owner stores none without its record.
-	if err := m.importIndexes(ctx, found.indexPaths); err != nil {
+	if err := m.importIndexes(ctx, found); err != nil {
 		return err
 	}
 	var files errgroup.Group

@@ -17,7 +17,7 @@ const maxRestorePassCount = 5
 
 // listRecords returns the current records of partition in indexes, and wire.ImportRecordsRequest.MarkerEra for them. An index
 // without a marker from the floor on may have missed a deletion whose tombstone is gone. So its old records only replace others.
-func (m *importer) listRecords(partition int, indexes map[string]*store.ClosedIndex) (records []blob.Record, markerEra blob.Era, _ error) {
+func (m *importer) listRecords(partition int, indexes map[string]recordSource) (records []blob.Record, markerEra blob.Era, _ error) {
 	// A cluster that has lost its state may be in an earlier era than the indexes. Only the epochs then show their age.
 	current, markers := m.cluster.committee.Load(), map[string]store.Marker{}
 	latestEra, floorEpoch := current.Era, current.GetFloorEpoch()

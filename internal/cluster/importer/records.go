@@ -17,11 +17,11 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// importIndexes compares the union of the indexes at paths with the cluster's, and fills m.indexOutcomes. It restores
+// importIndexes compares the union of the indexes and archives in found with the cluster's, and fills m.indexOutcomes. It restores
 // nothing unless every index opens, since any of them may have the only tombstone of a blob.
-func (m *importer) importIndexes(ctx context.Context, paths []string) error {
-	indexes := map[string]*store.ClosedIndex{}
-	for _, path := range paths {
+func (m *importer) importIndexes(ctx context.Context, found inputs) error {
+	indexes := map[string]recordSource{}
+	for _, path := range found.indexPaths {
 		if index, err := store.OpenClosedIndex(m.FS, path, m.params); err != nil && m.RestoresRecords {
 			return fmt.Errorf("open %s: %w; to restore without the deletions that it knows of, import only the segments of that store", path, err)
 		} else if err != nil {
@@ -31,8 +31,18 @@ func (m *importer) importIndexes(ctx context.Context, paths []string) error {
 			indexes[path] = index
 		}
 	}
-	for partition := 0; partition < m.params.PartitionCount && len(indexes) > 0; partition++ {
-		if err := m.importPartition(ctx, partition, indexes); err != nil {
+	archivePaths, paths := m.listArchives(found.filePaths), found.indexPaths
+	if len(paths) == 0 && len(archivePaths) > 0 {
+		paths = []string{m.FS.PathDir(found.filePaths[0])}
+	}
+	for partition := range m.params.PartitionCount {
+		sources := maps.Clone(indexes)
+		for _, path := range archivePaths[partition] {
+			if header := m.readArchiveHeader(path); header != nil {
+				sources[path] = archiveSource{header}
+			}
+		}
+		if err := m.importPartition(ctx, partition, sources); err != nil {
 			m.reportResult(Result{Path: strings.Join(paths, ", "), Outcome: Failed, Err: fmt.Errorf("partition %d: %w", partition, err)})
 			break
 		}
@@ -46,7 +56,7 @@ func (m *importer) importIndexes(ctx context.Context, paths []string) error {
 	return nil
 }
 
-func (m *importer) importPartition(ctx context.Context, partition int, indexes map[string]*store.ClosedIndex) error {
+func (m *importer) importPartition(ctx context.Context, partition int, indexes map[string]recordSource) error {
 	records, markerEra, err := m.listRecords(partition, indexes)
 	if err != nil {
 		return err

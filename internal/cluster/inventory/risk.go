@@ -168,9 +168,7 @@ func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int, listers ma
 			}
 		}
 	}
-	if len(isRequested) == 0 {
-		return isLive
-	}
+	_ = merged.removeDroppedRecords(ctx) // Without a quorum, it removes none.
 	return s.evaluateRecords(merged.index.Records)
 }
 

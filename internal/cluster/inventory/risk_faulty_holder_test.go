@@ -116,3 +116,32 @@ func TestSurveyListsAnUnreadableBlobOrFailsBesideALyingHolder(t *testing.T) {
 		})
 	}
 }
+
+func TestSurveyOmitsADroppedRecordThatOneHolderReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := committeetest.New(t, fourShardParams, 4, func(draft *committee.Draft) { draft.Era = blob.RetainedEraCount + 1 })
+		saved := cluster.SignRecord(blob.Record{ID: blob.ID{1}, ExpiresAt: blob.NoExpiry})
+		replayed := cluster.SignRecord(blob.Record{ID: blob.ID{2}, ExpiresAt: blob.NoExpiry})
+		handlers := map[committee.NodeID]rpc.Handler{}
+		for shard, records := range [][]blob.Record{{saved, replayed}, {saved}, {saved}, {saved}} {
+			next := newHolderHandler(shard, records)
+			if shard >= 2 {
+				next = newFixedHoldingsHandler([]wire.Holding{{ID: saved.ID}}, records, next)
+			}
+			handlers[committeetest.GetNodeID(shard)] = func(ctx context.Context, call *rpc.Call) error {
+				if call.Method != wire.MethodCheckRecords {
+					return next(ctx, call)
+				}
+				var request wire.CheckRequest
+				require.NoError(t, codec.Unmarshal(call.Header, &request))
+				reply := wire.CheckReply{IsSynced: true}
+				for _, record := range request.Records {
+					reply.HasKey = append(reply.HasKey, slices.Contains(records, record))
+				}
+				return call.Send(codec.Marshal(reply))
+			}
+		}
+		shardCounts, _ := runSurvey(t, cluster.Committee, handlers)
+		require.Equal(t, map[blob.ID]int{saved.ID: 2}, shardCounts)
+	})
+}

@@ -23,8 +23,6 @@ type Input struct {
 	IntactSlots SlotSet
 	// ForgottenNodes have a valid certificate and hold pairs, but are not members: they enrolled in an epoch that is lost.
 	ForgottenNodes []committee.NodeID
-	// ReturnedNodes are declared lost, and hold pairs whose records are below the floor and unknown to the owners.
-	ReturnedNodes []committee.NodeID
 }
 
 // SlotSet holds a set of shards for each partition.

@@ -201,15 +201,11 @@ func describeLag(input Input, epoch uint64) string {
 
 // assessForgottenNodes degrades the storage while blobs may exist that the cluster calls absent.
 func (v *Verdict) assessForgottenNodes(input Input) {
-	addWarning := func(nodes []committee.NodeID, cause string) {
-		if len(nodes) > 0 {
-			v.StorageHealth = getWorseState(v.StorageHealth, Degraded)
-			v.Warnings = append(v.Warnings, FormatNames("node", nodes)+": "+cause+
-				"; stop each, run 'gimbal import --restore' on its data directory, and start it on an empty one")
-		}
+	if len(input.ForgottenNodes) > 0 {
+		v.StorageHealth = getWorseState(v.StorageHealth, Degraded)
+		v.Warnings = append(v.Warnings, FormatNames("node", input.ForgottenNodes)+": holding data, but not in the committee"+
+			"; stop each, run 'gimbal import --restore' on its data directory, and start it on an empty one")
 	}
-	addWarning(input.ForgottenNodes, "holding data, but not in the committee")
-	addWarning(input.ReturnedNodes, "declared lost, but holding blobs that the cluster has deleted or lost")
 }
 
 // describeNodes adds the warnings and flags of each node, standby ones included.

@@ -4,7 +4,7 @@
 // take turns at a shared window, which bounds the queue at the nodes (dispatch.go, window.go). Streams and a dominant
 // client keep to their flow's own window, because their lower traffic class has no effect on the queue for a core. New
 // streams are refused while the running ones have a backlog (streams.go). A memory budget bounds what reads hold
-// (memory.go). The package does no I/O.
+// (memory.go). Refusals yield the cores (refusal.go). The package does no I/O.
 package admission
 
 import (
@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -35,8 +36,9 @@ var ErrOverloaded = errors.New("the read was not admitted")
 
 // Limiter is safe for concurrent use.
 type Limiter struct {
-	Memory      Memory
-	getCoreTime func() time.Duration
+	Memory       Memory
+	getCoreTime  func() time.Duration
+	refusalSlots chan struct{} // see DelayRefusal
 
 	mutex             sync.Mutex
 	window            window // shared by the tickets that do not yield
@@ -64,7 +66,7 @@ func New(memoryBytes int64, getCoreTime func() time.Duration) *Limiter {
 		getCoreTime = func() time.Duration { return 0 }
 	}
 	return &Limiter{
-		Memory: Memory{Limit: memoryBytes}, getCoreTime: getCoreTime,
+		Memory: Memory{Limit: memoryBytes}, getCoreTime: getCoreTime, refusalSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		clients: map[netip.Addr]*flow{}, meanCost: initialMeanCost,
 		streamLoad: streamLoad{clients: map[netip.Addr]streamShare{}},
 	}

@@ -5,7 +5,6 @@
 package cache
 
 import (
-	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +66,7 @@ type shard struct {
 // Cache is safe for concurrent use. A hit locks only the shard of its blob.
 type Cache struct {
 	shards [shardCount]shard
-	policy policy
+	policy *policy
 	// resultPolicy is nil unless results are kept apart from stripes.
 	resultPolicy *policy
 	// heldBytes counts the entries that only readers hold.
@@ -76,7 +75,7 @@ type Cache struct {
 
 // New returns a cache that keeps up to capacity bytes. It adds the size of every other entry to heldBytes.
 func New(capacity int64, heldBytes *atomic.Int64) *Cache {
-	c := &Cache{heldBytes: heldBytes, policy: policy{capacity: capacity, ghosts: map[key]*list.Element{}}}
+	c := &Cache{heldBytes: heldBytes, policy: newPolicy(capacity)}
 	for index := range c.shards {
 		c.shards[index].entries = map[key]*Entry{}
 	}
@@ -85,14 +84,14 @@ func New(capacity int64, heldBytes *atomic.Int64) *Cache {
 
 // SeparateResults gives results a further capacity of their own, so that no stripe evicts them. It must precede any use.
 func (c *Cache) SeparateResults(capacity int64) {
-	c.resultPolicy = &policy{capacity: capacity, ghosts: map[key]*list.Element{}}
+	c.resultPolicy = newPolicy(capacity)
 }
 
 func (c *Cache) getPolicy(k key) *policy {
 	if k.index == resultIndex && c.resultPolicy != nil {
 		return c.resultPolicy
 	}
-	return &c.policy
+	return c.policy
 }
 
 func (c *Cache) getShard(id blob.ID) *shard { return &c.shards[id[len(id)-1]] }
@@ -137,7 +136,7 @@ func (c *Cache) AddResult(audience string, result Result, origin Origin) *Entry 
 }
 
 func (c *Cache) addEntry(entry *Entry, origin Origin) *Entry {
-	entry.cache, entry.isLargeFill = c, origin.FilledSize > largeFillSize
+	entry.cache, entry.isLargeFill = c, origin.FilledSize > largeBlobSize
 	entry.referenceCount.Store(1)
 	c.heldBytes.Add(entry.getSize())
 	c.getPolicy(entry.key).insertEntry(entry, c.replaceEntry(entry.key, entry), origin)

@@ -5,19 +5,22 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// replayLaunch returns the share of the crowd's late reads that reach the nodes. Its 300 blobs of one entry each take 71% of
-// the caches, and get two thirds of the reads.
-func replayLaunch(gatewayCount int) float64 {
+// replayLaunch returns the share of the crowd's late reads that reach the nodes. Its 300 blobs of one entry each get two
+// thirds of the reads, one every 1.8 s. The caches together hold entryCount entries. It must run in a synctest bubble.
+func replayLaunch(gatewayCount, entryCount int) float64 {
+	const blobSize = 3 << 20
 	var heldBytes atomic.Int64
 	var caches []*Cache
 	for range gatewayCount {
-		caches = append(caches, New(int64(420*entryOverhead/gatewayCount), &heldBytes))
+		caches = append(caches, New(int64(entryCount*entryOverhead/gatewayCount), &heldBytes))
 	}
 	var readBlob func(gatewayIndex, number int) (isFromNodes bool)
 	readBlob = func(gatewayIndex, number int) (isFromNodes bool) {
@@ -27,14 +30,15 @@ func replayLaunch(gatewayCount int) float64 {
 			return false
 		}
 		if isFromNodes = gatewayIndex == number%gatewayCount; !isFromNodes {
-			isFromNodes, origin = readBlob(number%gatewayCount, number), Origin{IsCopy: true, FilledSize: 3 << 20}
+			isFromNodes, origin = readBlob(number%gatewayCount, number), Origin{IsCopy: true, FilledSize: blobSize}
 		}
-		caches[gatewayIndex].AddStripe(id, 0, nil, nil, origin).Release()
+		caches[gatewayIndex].AddStripe(id, 0, nil, &blob.RangeProof{BlobSize: blobSize}, origin).Release()
 		return isFromNodes
 	}
 	random, missCount := rand.New(rand.NewPCG(1, 1)), 0
 	const roundCount, countedRoundCount = 10_000, 5000
 	for round := range roundCount {
+		time.Sleep(12 * time.Millisecond)
 		readBlob(random.IntN(gatewayCount), 300+int(850*math.Pow(random.Float64(), 1/0.3)))
 		for range 2 {
 			if round >= 2000 && readBlob(random.IntN(gatewayCount), random.IntN(300)) && round >= roundCount-countedRoundCount {
@@ -46,8 +50,16 @@ func replayLaunch(gatewayCount int) float64 {
 }
 
 func TestCrowdThatFitsTheCachesStaysInThem(t *testing.T) {
-	require.Less(t, replayLaunch(1), 0.04)
-	require.Less(t, replayLaunch(2), 0.15)
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, replayLaunch(1, 420), 0.04)
+		require.Less(t, replayLaunch(2, 420), 0.15)
+	})
+}
+
+func TestCrowdThatExceedsTheCachesKeepsMostOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, replayLaunch(2, 210), 0.45, "caches that held only the crowd would miss 0.3 of its reads")
+	})
 }
 
 func TestPinnedStripesOutlastAnyUseOfOthers(t *testing.T) {

@@ -13,7 +13,7 @@ type PinFilter func(id blob.ID, stripeIndex int) bool
 // SetPinFilter exempts the stripes that isPinned selects from eviction, until the next call. isPinned may be nil. The
 // caller must keep their size below the capacity.
 func (c *Cache) SetPinFilter(isPinned PinFilter) {
-	p := &c.policy
+	p := c.policy
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pinFilter = isPinned

@@ -6,6 +6,9 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // journal/design/cache.md has the measurements behind these values.
@@ -18,9 +21,15 @@ const (
 	// into evicting what returns next, and a crowd that fits would never settle.
 	agingBurstCapacities = 2 * halfLifeCapacities
 	meanAgingFactor      = 28
-	// Each use of a filled stripe of a blob above largeFillSize has largeFillWeight. A repeated fill is cheaper than its
-	// owner's repeated fetch from the nodes, and a crowd of such blobs fits only if the gateways' caches add up.
-	largeFillSize, largeFillWeight = 2 << 20, 1.0 / 8
+	// At a given byte rate, a blob above largeBlobSize is read only every few seconds. A crowd of them fits only if the
+	// gateways' caches add up. journal/design/large-launches.md has the measurements.
+	largeBlobSize = 2 << 20
+	// Each use of a filled stripe of such a blob has largeFillWeight. A repeated fill is cheaper than its owner's repeated
+	// fetch from the nodes.
+	largeFillWeight = 1.0 / 8
+	// After the burst, such blobs age the cache by at most one half-life per minLargeHalfLife. A crowd that exceeds the
+	// caches never stops returning, and its uses would fade before the next one, so that any new stripe would evict it.
+	minLargeHalfLife = 3 * time.Second
 	// maxWeight limits an entry's uses to that many present ones, which bounds the misses of a new, popular entry.
 	maxWeight = 8
 	// backgroundWeight is that of a use 64 half-lives ago.
@@ -64,7 +73,17 @@ type policy struct {
 	size, ghostSize int64
 	// agingExcess is the recent aging beyond meanAgingFactor, in bytes.
 	agingExcess int64
-	pinFilter   PinFilter // may be nil
+	// largeAgingLimiter counts KiB, so that its burst fits an int.
+	largeAgingLimiter *rate.Limiter
+	pinFilter         PinFilter // may be nil
+}
+
+func newPolicy(capacity int64) *policy {
+	halfLivesPerSecond, capacityKiB := 1/minLargeHalfLife.Seconds(), int(capacity>>10)
+	return &policy{
+		capacity: capacity, ghosts: map[key]*list.Element{},
+		largeAgingLimiter: rate.NewLimiter(rate.Limit(halfLivesPerSecond*halfLifeCapacities*float64(capacityKiB)), agingBurstCapacities*capacityKiB),
+	}
 }
 
 func (e *Entry) getScore() float64 { return math.Float64frombits(e.score.Load()) }
@@ -123,6 +142,9 @@ func (p *policy) setInitialScore(entry *Entry, origin Origin) {
 	}
 	p.agingExcess = max(p.agingExcess-meanAgingFactor*entry.getSize(), 0)
 	agingBytes = min(agingBytes, agingBurstCapacities*p.capacity-p.agingExcess)
+	if entry.Proof != nil && entry.Proof.BlobSize > largeBlobSize && !p.largeAgingLimiter.AllowN(time.Now(), int(agingBytes>>10)) {
+		agingBytes = 0
+	}
 	p.agingExcess += agingBytes
 	p.agingBytes.Add(agingBytes)
 	p.setScore(entry, earlierScore, weight)

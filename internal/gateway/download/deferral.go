@@ -3,6 +3,7 @@ package download
 import (
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
@@ -21,14 +22,20 @@ const (
 	queueRiseWeight = 4
 	// These are the time constants of queueTrend.
 	shortQueueTime, longQueueTime = 50 * time.Millisecond, 2 * time.Second
-	// minStripeLimit exempts the reads that are too small to relieve the queues.
-	minStripeLimit   = 2
+	// minStripeLimit exempts the reads that are too small to relieve the queues. With a lower one, busy cores defer
+	// most reads. See journal/benchmarks/busy-cores.md.
+	minStripeLimit   = 4
 	maxDeferralShare = 0.6
+	// firstStripeCount stripes share the first requests of a fetch that may be deferred. With one, most reads would need a
+	// second round of requests just when the cores are full. More would lengthen a backlog on the links.
+	firstStripeCount = 2
 	// With more than maxStalledShare of the nodes failed, a backlog comes from the lost capacity and not from a burst,
 	// and too little is idle for the deferred fetches.
 	maxStalledShare = 0.25
-	// deferralCheckInterval is below minQueueLimit, so the links do not run idle while fetches are deferred.
-	deferralCheckInterval = 10 * time.Millisecond
+	// A deferred fetch checks again after a random part of its age. The newest therefore tend to resume first, and the
+	// backlog stays on the reads that it has already delayed. Some fetch still checks about once per
+	// deferralCheckInterval, so the links do not run idle.
+	deferralCheckInterval = 2 * time.Millisecond
 )
 
 // queueTrend holds two moving averages of the median node's queue plus its response delay, in seconds.
@@ -70,10 +77,10 @@ func (f *fetch) getStalledShare(typical *clusterStats) float64 {
 	return float64(stalledCount) / float64(len(f.placement.peers))
 }
 
-// deferIfLarge runs once the size is known. Until then, a fetch that may be deferred asks for only one stripe.
+// deferIfLarge runs once the size is known. Until then, a fetch that may be deferred asks for firstStripeCount stripes.
 func (f *fetch) deferIfLarge() {
 	if float64(bits.OnesCount64(f.incomplete)) > f.stripeLimit {
-		f.isDeferred = true
+		f.setDeferred(true)
 		f.downloader.metrics.deferrals.Inc()
 		f.sink.OnDeferral()
 	}
@@ -86,8 +93,19 @@ func (f *fetch) checkDeferral() {
 		return
 	}
 	endTime := f.beginTime.Add(toDuration(maxDeferralShare * f.Deadline.Sub(f.beginTime).Seconds()))
-	f.isDeferred = !f.checkDeadline(endTime) && f.getQueueSeconds() > 0 && float64(f.StripeCount) > f.getStripeLimit()
+	f.setDeferred(!f.checkDeadline(endTime) && f.getQueueSeconds() > 0 && float64(f.StripeCount) > f.getStripeLimit())
 	if f.isDeferred {
-		f.wakeAt(f.now.Add(deferralCheckInterval))
+		maxInterval := time.Duration(f.downloader.deferredCount.Load()) * deferralCheckInterval
+		f.wakeAt(f.now.Add(deferralCheckInterval + rand.N(1+min(f.now.Sub(f.beginTime), maxInterval))))
 	}
+}
+
+func (f *fetch) setDeferred(isDeferred bool) {
+	switch {
+	case isDeferred && !f.isDeferred:
+		f.downloader.deferredCount.Add(1)
+	case !isDeferred && f.isDeferred:
+		f.downloader.deferredCount.Add(-1)
+	}
+	f.isDeferred = isDeferred
 }

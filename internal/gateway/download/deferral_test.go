@@ -31,6 +31,27 @@ func TestBacklogOfLargeReadsDoesNotDelayASmallOne(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			require.Equal(t, test.mayDefer, measureRange(2) < 100*time.Millisecond, "the backlog is 250 ms")
+			waitGroup.Wait()
+			require.Zero(t, c.downloader.deferredCount.Load())
+		})
+	}
+}
+
+// Bug 5740: in a backlog, a read of unknown size asked for one stripe and then for the rest, and was deferred from three.
+func TestBacklogDefersNoSmallReadAndAddsNoRequests(t *testing.T) {
+	for stripeCount, roundCount := range map[int]float64{2: 1, 4: 2} {
+		runWithLinks(t, policyLinkRate, func(t *testing.T, c *testCluster) {
+			typical := *c.downloader.stats.Load()
+			typical.linkRate, typical.requestCost = policyLinkRate, limitedRequestCost
+			typical.queueTrend.shortMean.SetValue(time.Now(), 1)
+			c.downloader.stats.Store(&typical)
+			initialCount := testutil.ToFloat64(c.downloader.metrics.requests)
+			require.NoError(t, c.fetchRange(Request{
+				FirstStripe: policyStripeCount - stripeCount, StripeCount: wire.MaxReadStripes,
+				MayDefer: true, Deadline: time.Now().Add(time.Second),
+			}))
+			require.LessOrEqual(t, testutil.ToFloat64(c.downloader.metrics.requests)-initialCount, roundCount*(testMaxFaulty+1))
+			require.Zero(t, testutil.ToFloat64(c.downloader.metrics.deferrals))
 		})
 	}
 }

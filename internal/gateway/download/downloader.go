@@ -94,6 +94,7 @@ type Downloader struct {
 	readSizes            sizeMedian
 	responseTimes        responseMedian
 	selectorCount        atomic.Uint64
+	deferredCount        atomic.Int64 // of fetches
 	copyMisses, copyRate decayingMean
 
 	creationTime time.Time

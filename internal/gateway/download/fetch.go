@@ -85,6 +85,7 @@ func newFetch(ctx context.Context, d *Downloader, request Request, sink Sink) *f
 }
 
 func (f *fetch) close() {
+	f.setDeferred(false)
 	f.inbox.close()
 	f.cancel()
 	for _, r := range f.requests {

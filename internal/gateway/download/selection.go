@@ -177,7 +177,7 @@ func (f *fetch) findMissingSlivers() (needs []missingSlivers) {
 	assumedCount := max(setSize, f.assumedStripeCount)
 	mayBeDeferred := float64(f.StripeCount) > f.stripeLimit
 	if mayBeDeferred {
-		assumedCount = 1
+		assumedCount, setSize = firstStripeCount, max(setSize, firstStripeCount)
 	}
 	if !f.hasLayout {
 		stripes &= getLowBits(assumedCount)

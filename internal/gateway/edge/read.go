@@ -444,18 +444,23 @@ func (r *read) recordOutcome(winner *attempt) {
 }
 
 // addLatency records the time of a so far, as if it had one stripe, and without the wait that its substitute would
-// have had too.
+// have had too. A read that has left the window counts only if that is its whole wait, since the rest is no fault. Without
+// any such sample, a backlog would freeze the latency of a gateway that has only misses, while hits lower the others'.
 func (r *read) addLatency(a *attempt) {
 	stripeCount := r.endStripe - r.request.FirstStripe
 	if !r.hasRecord {
 		stripeCount = min(stripeCount, 1)
 	}
-	if roundTrip := a.roundTrip.GetMean(); r.request.Class == rpc.ClassRead && stripeCount > 0 && !r.hasLeftWindow {
-		elapsed := time.Since(a.sendTime)
-		if a.nodeWait > 0 {
-			substitute, _ := r.selectGateway(r.key, r.tried)
-			elapsed -= min(a.nodeWait, substitute.getSharedWait())
-		}
-		r.selector.AddLatency(a.route, roundTrip+(elapsed-roundTrip)/time.Duration(stripeCount))
+	if r.request.Class != rpc.ClassRead || stripeCount <= 0 {
+		return
+	}
+	var sharedWait time.Duration
+	if a.nodeWait > 0 {
+		substitute, _ := r.selectGateway(r.key, r.tried)
+		sharedWait = min(a.nodeWait, substitute.getSharedWait())
+	}
+	if !r.hasLeftWindow || a.nodeWait > 0 && sharedWait == a.nodeWait {
+		roundTrip := a.roundTrip.GetMean()
+		r.selector.AddLatency(a.route, roundTrip+(time.Since(a.sendTime)-sharedWait-roundTrip)/time.Duration(stripeCount))
 	}
 }

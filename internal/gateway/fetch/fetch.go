@@ -62,7 +62,9 @@ type fetch struct {
 
 	// The rest is guarded by shard.mutex.
 	request           Request
-	attempt           Attempt // nil if the fetch asks only the nodes; only the goroutine of the fetch changes it
+	attempt           Attempt  // nil if the fetch asks only the nodes; only the goroutine of the fetch changes it
+	sources           []Source // that may follow attempt
+	skipsPeers        bool     // no later attempt may be a fill
 	run               stripeRun
 	isStreamed        bool
 	startTime         time.Time // zero until admission
@@ -130,7 +132,8 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.limiter.Enqueue(&f.ticket); err != nil {
 		return nil, err
 	}
-	f.attempt = s.selectAttempt(f.request)
+	f.sources = s.config.Sources
+	f.attempt = f.selectAttempt()
 	f.hasRecord, f.done, f.stripes = make(chan struct{}), make(chan struct{}), make([]*cache.Entry, run.count)
 	if f.leftWindow = make(chan struct{}); f.ticket.HasWaited() && !f.ticket.IsStream {
 		f.signalLeftWindow() // An edge's window would otherwise hold its reads of cached blobs behind this queue.
@@ -170,7 +173,11 @@ func (f *fetch) runRequest() {
 		request.StartTime = f.startTime.Add(grant.YieldTime) // Nodes serve reads in the order of their admission.
 	}
 	request.IsInline = f.isInline
-	f.askSources(ctx, request)
+	if f.attempt != nil {
+		f.runAttempt(ctx, request)
+	} else {
+		f.fetchFromOrigin(ctx, request)
+	}
 }
 
 func (f *fetch) completeRequest(request Request, result cache.Result, sourceName string, err error) {
@@ -258,7 +265,7 @@ func (k sink) OnStripe(index int, data []byte, proof *blob.RangeProof) {
 	if f.isStreamed {
 		origin.StreamedSize = f.record.Size
 	}
-	if _, isFill := f.attempt.(*peer); isFill && k.isCopy {
+	if _, isPeer := f.attempt.(*peer); isPeer && k.isCopy {
 		origin.FilledSize = f.record.Size
 	}
 	if _, isRecall := f.attempt.(recall); isRecall { // This is the owner's copy, and its second use.

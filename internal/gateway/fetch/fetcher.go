@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,9 @@ const (
 	MaxResultAge = 25 * time.Second
 	// RevalidationAge is when a hit renews its result in the background, so that hot reads never wait for that.
 	RevalidationAge = 15 * time.Second
+	// MaxRevalidationDelay bounds what each gateway adds to RevalidationAge, by a hash of the blob ID. The results of a
+	// launch are equally old on all gateways, whose checks would otherwise reach the nodes together.
+	MaxRevalidationDelay = 5 * time.Second
 	// LingerDuration is how long the fetches of a read that gave up are kept for a retry to join. Clients wait up
 	// to 8 s between two attempts.
 	LingerDuration = 10 * time.Second
@@ -59,7 +63,7 @@ var ErrTimeout = errors.New("the read made no progress until its deadline")
 // Config holds the dependencies and limits of a Fetcher.
 type Config struct {
 	Origin Origin
-	// Sources are tried in order. The first that offers an attempt is hedged against the Origin.
+	// Sources are tried in order, before the Origin.
 	Sources []Source
 	// IsUplinkLimited is that of PeerConfig.
 	IsUplinkLimited func() bool
@@ -84,7 +88,8 @@ type Fetcher struct {
 	limiter *admission.Limiter
 	shards  [tableShardCount]tableShard
 
-	creationTime time.Time
+	creationTime     time.Time
+	revalidationSeed maphash.Seed
 	// changeTimes has, by a hash of the blob ID, 1 + the time from creationTime to the last call of Invalidate, or 0.
 	changeTimes [changeBucketCount]atomic.Int64
 	// pinnedBytes is the size of the stripes whose writes may block.
@@ -94,6 +99,8 @@ type Fetcher struct {
 	fetchCount  atomic.Uint64
 	// nodeTime is the mean duration of recent fetches from the nodes, and usualNodeTime its value without a backlog.
 	nodeTime, usualNodeTime ewma.AtomicDuration
+	// nodeFetchTime is Request.NodeFetchTime, as the time since creationTime.
+	nodeFetchTime atomic.Int64
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -103,6 +110,7 @@ type Fetcher struct {
 // New returns a Fetcher, which the caller must close.
 func New(config Config) *Fetcher {
 	s := &Fetcher{config: config, limiter: admission.New(config.MemoryBytes, config.GetCoreTime), creationTime: time.Now()}
+	s.revalidationSeed = maphash.MakeSeed()
 	s.cache = cache.New(config.CacheBytes, &s.limiter.Memory.UsedBytes)
 	if config.Disk != nil { // Otherwise the stripes of disk hits would evict the results that those hits need.
 		s.cache.SeparateResults(max(config.CacheBytes/resultCacheDivisor, minResultCacheSize))
@@ -158,9 +166,17 @@ func (s *Fetcher) getAge(result *cache.Result) time.Duration {
 	return age
 }
 
+// needsRevalidation reports whether a hit must renew result, for which getAge has returned age.
+func (s *Fetcher) needsRevalidation(result *cache.Result, age time.Duration) bool {
+	delay := age - RevalidationAge
+	return delay >= 0 && uint64(delay) >= maphash.Comparable(s.revalidationSeed, result.Record.ID)%uint64(MaxRevalidationDelay)
+}
+
 // isValid reports whether a read may use result, which it did not obtain itself.
-func (s *Fetcher) isValid(result *cache.Result) bool {
-	return s.getAge(result) < MaxResultAge && !result.IsExpired(s.config.Now()) &&
+func (s *Fetcher) isValid(result *cache.Result) bool { return s.isValidAtAge(result, s.getAge(result)) }
+
+func (s *Fetcher) isValidAtAge(result *cache.Result, age time.Duration) bool {
+	return age < MaxResultAge && !result.IsExpired(s.config.Now()) &&
 		!s.hasChangedSince(result.Record.ID, result.CheckTime)
 }
 

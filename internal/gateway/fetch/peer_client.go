@@ -9,7 +9,6 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/wait"
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
@@ -27,9 +26,11 @@ type fill struct {
 	peer     *peer
 	request  Request
 	sendTime time.Time
-	call     *rpc.PendingCall
-	parts    chan *fillPart // those after the acknowledgement; closed after err is set
-	err      error
+	// sendEpoch limits the lease, which with a later epoch would outlive the revocation of the blob or the peer.
+	sendEpoch uint64
+	call      *rpc.PendingCall
+	parts     chan *fillPart // those after the acknowledgement; closed after err is set
+	err       error
 	// signal follows the parts that must not wait for the next tick.
 	signal         chan struct{}
 	isAcknowledged atomic.Bool
@@ -95,6 +96,7 @@ func (p *peer) Fetch(ctx context.Context, request Request, sink download.Sink) (
 func (p *peer) runFill(ctx context.Context, request Request, sink download.Sink, recalledFetchID uint64) (cache.Result, error) {
 	now := time.Now()
 	f := &fill{peer: p, request: request, sendTime: now, progressTime: now, ticker: time.NewTicker(request.SilenceTimeout)}
+	f.sendEpoch = p.config.GetView().Committee.Epoch
 	f.decoder = FillDecoder{Request: request.Request, Params: request.Params, Sink: sink}
 	f.parts, f.signal = make(chan *fillPart, 1+request.StripeCount), make(chan struct{}, 1)
 	p.silenceTime.CompareAndSwap(nil, &f.sendTime)
@@ -209,14 +211,15 @@ func (f *fill) acceptPart(received *fillPart) error {
 	case header.IsDeclined:
 		return errFillDeclined
 	case f.decoder.Record == nil:
-		return f.acceptRecord(header.Record, header.Age)
+		return f.acceptRecord(header)
 	default:
 		return f.decoder.AcceptStripe(header.Proof, &received.part)
 	}
 }
 
-// acceptRecord takes a public record whose check began age ago.
-func (f *fill) acceptRecord(record *blob.Record, age time.Duration) error {
+// acceptRecord takes a public record, with the age of its check and any lease.
+func (f *fill) acceptRecord(header *wire.FillPart) error {
+	record, age, current := header.Record, header.Age, f.peer.config.GetView().Committee
 	if record == nil {
 		return errors.New("the reply has no record")
 	}
@@ -226,6 +229,7 @@ func (f *fill) acceptRecord(record *blob.Record, age time.Duration) error {
 	}
 	f.result = cache.Result{
 		Result: liveness.Result{Record: *record, ExpiresAt: record.ExpiresAt}, CheckTime: f.sendTime.Add(-age),
+		LeaseEpoch: min(header.LeaseEpoch, f.sendEpoch),
 	}
-	return f.decoder.AcceptRecord(record, f.peer.config.GetView().Committee)
+	return f.decoder.AcceptRecord(record, current)
 }

@@ -85,18 +85,21 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := r.obtainRecord(run); err != nil {
 		return err
 	}
-	checkTime := r.result.CheckTime
-	if held := r.findFirstFetch(); checkTime.IsZero() && held.fetch.isRecordCopied {
+	result := r.result
+	if held := r.findFirstFetch(); result.CheckTime.IsZero() && held.fetch.isRecordCopied {
 		// The result of a whole copy is older than its fetch, which is about to end.
 		if err := r.waitForFetch(held, nil); err != nil {
 			return err
 		}
-		checkTime = held.fetch.result.CheckTime
-	} else if checkTime.IsZero() {
-		checkTime = held.fetch.getStartTime()
+		result = held.fetch.result
+	} else if result.CheckTime.IsZero() {
+		result.CheckTime = held.fetch.getStartTime()
 	}
 	waitTime := time.Since(startTime)
-	recordPart := wire.FillPart{Record: r.record, Age: wait.GetAge(checkTime), Wait: waitTime}
+	recordPart := wire.FillPart{Record: r.record, Age: wait.GetAge(result.CheckTime), Wait: waitTime}
+	if result.Record == *r.record && result.ExpiresAt == r.record.ExpiresAt {
+		recordPart.LeaseEpoch = result.LeaseEpoch
+	}
 	if err := call.Send(codec.Marshal(recordPart)); err != nil {
 		return err
 	}

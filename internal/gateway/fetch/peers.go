@@ -111,8 +111,21 @@ func NewPeers(config PeerConfig, now func() time.Time) *Peers {
 	return p
 }
 
+// FastPeers is the Source of the peers that add at most minOverheadLimit. Only they go before a whole copy, which also
+// takes one request and costs no second gateway's time. journal/design/copies-before-fills.md has the measurements.
+type FastPeers struct{ Peers *Peers }
+
+// SelectAttempt implements Source.
+func (p FastPeers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
+	return p.Peers.selectFill(request, nodeTime, minOverheadLimit)
+}
+
 // SelectAttempt implements Source.
 func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
+	return p.selectFill(request, nodeTime, maxOverheadSample)
+}
+
+func (p *Peers) selectFill(request Request, nodeTime, maxOverhead time.Duration) Attempt {
 	table := p.getTable()
 	table.connectOnce.Do(func() { // A launch then needs no handshakes.
 		for _, other := range table.peers {
@@ -125,14 +138,17 @@ func (p *Peers) SelectAttempt(request Request, nodeTime time.Duration) Attempt {
 	if !p.config.IsLinkLimited() || time.Since(request.ChangeTime) < MaxResultAge {
 		return nil
 	}
+	isAdmitted := func(other *peer) bool {
+		return other.overhead.GetMean() <= maxOverhead && table.admitFill(other, request, nodeTime)
+	}
 	if holderID := request.delegation.gatewayID; holderID != "" {
 		index := slices.IndexFunc(table.peers, func(other *peer) bool { return other.target.ID == holderID })
-		if index >= 0 && table.admitFill(table.peers[index], request, nodeTime) {
+		if index >= 0 && isAdmitted(table.peers[index]) {
 			return recall{table.peers[index]}
 		}
 	} else if !request.IsRouted {
 		owner := table.findOwner(request.ID, request.FirstStripe)
-		if owner != nil && owner.target.ID != p.config.SelfID && table.admitFill(owner, request, nodeTime) {
+		if owner != nil && owner.target.ID != p.config.SelfID && isAdmitted(owner) {
 			return owner
 		}
 	}

@@ -153,7 +153,7 @@ func (r *Reader) Open() (liveness.Result, error) {
 		err = r.repeatPreparation()
 	}
 	if errors.Is(err, admission.ErrOverloaded) {
-		wait.SleepUntil(r.ctx, r.request.ArrivalTime.Add(admission.OverloadTimeout)) // It paces blind retries.
+		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime)
 	}
 	if err == nil && (r.result.Record.Size != r.record.Size || r.record.Size == 0 && r.request.ID != emptyBlobID) {
 		err = errForgedSize
@@ -258,8 +258,9 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	s := r.fetcher
 	for _, audience := range slices.Compact([]string{"", r.request.Audience}) {
 		if found := s.cache.GetResult(r.request.ID, audience); found != nil {
-			if result = found; s.isValid(result) && !result.CheckTime.Before(r.minCheckTime) {
-				if s.getAge(result) >= RevalidationAge {
+			result = found
+			if age := s.getAge(result); s.isValidAtAge(result, age) && !result.CheckTime.Before(r.minCheckTime) {
+				if s.needsRevalidation(result, age) {
 					r.startRevalidation()
 				}
 				return result, true

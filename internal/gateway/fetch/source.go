@@ -43,6 +43,8 @@ type Request struct {
 	ChangeTime time.Time
 	// NodeDelay is how much longer than usual the fetches from the nodes take at present.
 	NodeDelay time.Duration
+	// NodeFetchTime is when the latest fetch of stripes from the nodes began, or else when the Fetcher was created.
+	NodeFetchTime time.Time
 	// SilenceTimeout is how long an attempt may wait for a holder that does not answer.
 	SilenceTimeout time.Duration
 	// GetNodeTime returns the current mean duration of a fetch from the nodes. It is set for Attempt.Fetch.
@@ -64,29 +66,42 @@ type Source interface {
 // Attempt asks one holder.
 type Attempt interface {
 	// Fetch is download.Downloader.Fetch for the stripes that sink.OnRecord asks for. It verifies what it passes on.
-	// After any error the nodes are asked, since only their votes can establish that a blob is absent (invariant I5).
+	// No error ends the fetch, since only the nodes' votes can establish that a blob is absent (invariant I5).
 	Fetch(ctx context.Context, request Request, sink download.Sink) (cache.Result, error)
 	// GetName returns the kind of holder, for the access log.
 	GetName() string
 }
 
-// selectAttempt returns nil if only the Origin is to be asked.
-func (s *Fetcher) selectAttempt(request Request) Attempt {
+// NoAttempt is the result of SelectAttempt that also skips the later sources. It has no methods to call.
+var NoAttempt Attempt = struct{ Attempt }{}
+
+// selectAttempt consumes f.sources up to the first that offers an attempt. It returns nil if only the Origin is to be
+// asked. The caller holds the shard's mutex.
+func (f *fetch) selectAttempt() Attempt {
+	s, request := f.fetcher, f.request
 	if request.StripeCount == 0 || s.deletions.HasBlob(request.ID) {
 		return nil
 	}
 	request.NodeDelay = s.nodeTime.GetMean() - s.usualNodeTime.GetMean()*4/3 // The third is the mean's noise.
-	for _, source := range s.config.Sources {
-		if attempt := source.SelectAttempt(request, s.nodeTime.GetMean()); attempt != nil {
+	request.NodeFetchTime = s.creationTime.Add(time.Duration(s.nodeFetchTime.Load()))
+	if f.skipsPeers {
+		request.IsRouted, request.delegation = true, delegation{}
+	}
+	for len(f.sources) > 0 {
+		attempt := f.sources[0].SelectAttempt(request, s.nodeTime.GetMean())
+		if f.sources = f.sources[1:]; attempt == NoAttempt {
+			return nil
+		} else if attempt != nil {
 			return attempt
 		}
 	}
 	return nil
 }
 
-// runAttempt asks the Origin unless the attempt completes the fetch. Its timeout leaves the nodes half of the time.
+// runAttempt asks a later source after a delegation or the prompt failure of a copy, and the Origin after any other
+// failure. Its timeout leaves the nodes half of the time.
 func (f *fetch) runAttempt(ctx context.Context, request Request) {
-	s := f.fetcher
+	s, startTime := f.fetcher, time.Now()
 	timeout := timeoutNodeTimes * s.nodeTime.GetMean()
 	if request.Class == rpc.ClassStream {
 		timeout = streamSilenceTimeout
@@ -101,32 +116,41 @@ func (f *fetch) runAttempt(ctx context.Context, request Request) {
 			f.completeRequest(request, result, f.attempt.GetName(), nil)
 			return
 		}
-		if request.IsInline = false; errors.Is(err, errDelegated) {
-			request.IsRouted, request.delegation = true, delegation{}
-			f.shard.mutex.Lock()
-			f.attempt = s.selectAttempt(request)
-			f.shard.mutex.Unlock()
-			go f.askSources(ctx, request)
-			return
-		}
-		if err != nil && ctx.Err() == nil {
+		isDelegated := errors.Is(err, errDelegated)
+		if err != nil && !isDelegated && ctx.Err() == nil {
 			s.metrics.failedFills.Inc()
 		}
-		go f.fetchFromOrigin(ctx, request)
+		var next Attempt
+		f.shard.mutex.Lock()
+		f.skipsPeers = f.skipsPeers || isDelegated
+		if isDelegated || !isFill(f.attempt) && ctx.Err() == nil && time.Since(startTime) < request.SilenceTimeout {
+			next = f.selectAttempt()
+		}
+		if next != nil || isDelegated {
+			f.attempt = next
+		}
+		f.shard.mutex.Unlock()
+		if request.IsInline = false; next != nil {
+			go f.runAttempt(ctx, request)
+		} else {
+			go f.fetchFromOrigin(ctx, request)
+		}
 	})
 }
 
-func (f *fetch) askSources(ctx context.Context, request Request) {
-	if f.attempt != nil {
-		f.runAttempt(ctx, request)
-	} else {
-		f.fetchFromOrigin(ctx, request)
+func isFill(attempt Attempt) bool {
+	switch attempt.(type) {
+	case *peer, recall:
+		return true
 	}
+	return false
 }
 
 func (f *fetch) fetchFromOrigin(ctx context.Context, request Request) {
 	s, startTime := f.fetcher, time.Now()
-	s.metrics.fetches.Inc()
+	if s.metrics.fetches.Inc(); request.Class == rpc.ClassRead && request.StripeCount > 0 {
+		s.nodeFetchTime.Store(int64(startTime.Sub(s.creationTime)))
+	}
 	if roundTrip := s.config.Origin.GetRoundTrip(); roundTrip > 0 {
 		s.limiter.SetRoundTrip(roundTrip)
 	}

@@ -157,6 +157,9 @@ func (r *Reader) getJoinEnd(f *fetch) int {
 
 // joinFetch requires the shard's mutex.
 func (r *Reader) joinFetch(f *fetch, run stripeRun) handle {
+	if r.isForPeer {
+		f.skipsPeers = true // A later fill could wait for this read, which mayWaitFor rules out only for the current attempt.
+	}
 	f.subscriptionCount++
 	f.isShared.Store(true)
 	r.fetcher.metrics.joins.Inc()

@@ -21,6 +21,38 @@ var headerEnd = []byte("\r\n\r\n")
 type parser struct {
 	source bytes.Reader
 	reader *bufio.Reader
+	// shortened is the request with "/" for its path.
+	shortened []byte
+}
+
+// isPlainPathByte holds for the slash and the unreserved characters of RFC 3986, which net/url leaves unchanged.
+var isPlainPathByte = func() (table [256]bool) {
+	for _, character := range "/-._~0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ" {
+		table[character] = true
+	}
+	return table
+}()
+
+// readRequest is http.ReadRequest of header, whose target starts with "/". It keeps a target of only plain bytes from
+// net/url, whose scans of a signed path take 4% of a cached read: see journal/design/sites.md.
+func (p *parser) readRequest(header []byte) (*http.Request, error) {
+	start := bytes.IndexByte(header, '/')
+	end := start
+	for end < len(header) && isPlainPathByte[header[end]] {
+		end++
+	}
+	isPlain := end < len(header) && header[end] == ' '
+	if p.source.Reset(header); isPlain {
+		p.shortened = append(append(p.shortened[:0], header[:start+1]...), header[end:]...)
+		p.source.Reset(p.shortened)
+	}
+	p.reader.Reset(&p.source)
+	request, err := http.ReadRequest(p.reader)
+	if err == nil && isPlain {
+		request.RequestURI = string(header[start:end])
+		request.URL.Path = request.RequestURI
+	}
+	return request, err
 }
 
 var parsers = sync.Pool{New: func() any { return &parser{reader: bufio.NewReaderSize(nil, maxDirectHeaderSize)} }}
@@ -34,9 +66,7 @@ func parseRead(input []byte) (request *http.Request, size int) {
 	}
 	p := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	p.source.Reset(input[:size])
-	p.reader.Reset(&p.source)
-	request, err := http.ReadRequest(p.reader)
+	request, err := p.readRequest(input[:size])
 	if err != nil || p.reader.Buffered()+p.source.Len() > 0 || request.Proto != "HTTP/1.1" || request.Close ||
 		request.Body != http.NoBody || request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
 		return nil, 0

@@ -103,10 +103,13 @@ func TestPanicResetsOnlyItsConnection(t *testing.T) {
 	require.Equal(t, http.StatusOK, dialAddress(t, server.GetAddress(), nil).getStatus("/"))
 }
 
-// A request that parseRead accepts must end where net/http would end it.
+// A request that parseRead accepts must equal that of net/http, and end where net/http would end it.
 func FuzzParseRead(f *testing.F) {
 	for _, request := range sampleRequests {
 		f.Add([]byte(request))
+	}
+	for _, target := range []string{"/", "//a/../b/.", "/a-._~Z9/", "/a?b", "/a?", "/a%2Fb", "/a%", "/a#b", "/a:b", "/é", "/a b", "/a\x00"} {
+		f.Add([]byte("GET " + target + " HTTP/1.1\r\nHost: a\r\n\r\n"))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		request, size := parseRead(input)
@@ -116,6 +119,7 @@ func FuzzParseRead(f *testing.F) {
 		reader := bufio.NewReader(bytes.NewReader(input))
 		expected, err := http.ReadRequest(reader)
 		require.NoError(t, err)
+		require.Equal(t, expected, request)
 		_, err = io.Copy(io.Discard, expected.Body)
 		require.NoError(t, err)
 		rest, err := io.ReadAll(reader)

@@ -8,10 +8,11 @@ import (
 	"github.com/vanterra/gimbal/internal/signedtoken"
 )
 
-// The cache keeps the 65,536 to 131,072 most recently used tokens, in about 40 MiB.
+// The cache keeps the 65,536 to 131,072 most recently used tokens, in about 40 MiB. With few shards, the headers of
+// their maps stay in the CPU's caches.
 const (
-	shardCount     = 256
-	generationSize = 256
+	shardCount     = 32
+	generationSize = 2048
 )
 
 type tokenHash [sha256.Size]byte
@@ -27,7 +28,7 @@ type cacheShard struct {
 
 // findToken returns nil for a miss.
 func (c *tokenCache) findToken(hash tokenHash) *Token {
-	shard := &c.shards[hash[0]]
+	shard := &c.shards[hash[0]%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	token := shard.current[hash]
@@ -40,7 +41,7 @@ func (c *tokenCache) findToken(hash tokenHash) *Token {
 }
 
 func (c *tokenCache) addToken(hash tokenHash, token *Token) {
-	shard := &c.shards[hash[0]]
+	shard := &c.shards[hash[0]%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.addTokenLocked(hash, token)

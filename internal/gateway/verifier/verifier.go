@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unique"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/signedtoken"
 )
@@ -39,6 +41,20 @@ type Issuers interface {
 type Token struct {
 	signedtoken.Claims
 	issuer *issuerKey
+	// A cached token is rarely in the CPU's caches, so a read follows no pointer to other memory of its own: Claims.BlobID
+	// points to blobID, and Claims.Issuer and Claims.Owner are shared. owner keeps the latter interned.
+	blobID blob.ID
+	owner  unique.Handle[string]
+}
+
+func newToken(claims signedtoken.Claims, issuer *issuerKey) *Token {
+	token := &Token{Claims: claims, issuer: issuer, owner: unique.Make(claims.Owner)}
+	token.Issuer, token.Owner = issuer.Name, token.owner.Value()
+	token.ClusterIDs = nil // It would let a token fill the cache with MaxSize bytes.
+	if claims.BlobID != nil {
+		token.blobID, token.BlobID = *claims.BlobID, &token.blobID
+	}
+	return token
 }
 
 // Verifier is safe for concurrent use.
@@ -58,7 +74,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string, sender Sender) 
 	if v.issuers == nil {
 		return nil, membership.ErrUnknownIssuer
 	}
-	hash := tokenHash(sha256.Sum256([]byte(text)))
+	var buffer [512]byte // It keeps the copy of a typical token on the stack.
+	hash := tokenHash(sha256.Sum256(append(buffer[:0], text...)))
 	if token := v.tokens.findToken(hash); token != nil && v.CheckIssuer(token) == nil {
 		return token, nil
 	}
@@ -95,8 +112,7 @@ func (v *Verifier) verifyNewToken(text string) (*Token, error) {
 	case claims.ClusterIDs != nil && !slices.Contains(claims.ClusterIDs, v.issuers.GetClusterID()):
 		return nil, fmt.Errorf("the claim aud lacks the cluster's ID, %s", v.issuers.GetClusterID())
 	}
-	claims.ClusterIDs = nil // It would let a token fill the cache with MaxSize bytes.
-	return &Token{Claims: claims, issuer: key}, nil
+	return newToken(claims, key), nil
 }
 
 // CheckIssuer returns an error if the issuer of token has been revoked or replaced.

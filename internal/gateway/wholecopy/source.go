@@ -66,7 +66,7 @@ type Config struct {
 type Source struct {
 	config       Config
 	creationTime time.Time
-	// sampleTime is when a read of a small blob last went to the slivers, as the time since creationTime.
+	// sampleTime is when SelectAttempt last left a read to the slivers as a sample, as the time since creationTime.
 	sampleTime atomic.Int64
 
 	offers        chan offer
@@ -123,15 +123,14 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 	if request.Record == nil && request.FirstStripe > 0 {
 		return nil
 	}
-	now, sampleTime := time.Now(), s.sampleTime.Load()
-	if elapsed := now.Sub(s.creationTime); elapsed-time.Duration(sampleTime) >= s.config.SampleInterval &&
-		s.sampleTime.CompareAndSwap(sampleTime, int64(elapsed)) {
-		return nil
-	}
 	holder, isFaster := s.config.Downloader.SelectCopyHolder(request.Request, nodeTime)
 	if !isFaster {
-		s.postponeSample()
 		return nil
+	}
+	elapsed, sampleTime := time.Since(s.creationTime), s.sampleTime.Load()
+	if min(elapsed-time.Duration(sampleTime), time.Since(request.NodeFetchTime)) >= s.config.SampleInterval &&
+		s.sampleTime.CompareAndSwap(sampleTime, int64(elapsed)) {
+		return fetch.NoAttempt
 	}
 	s.config.Revocations.MarkNeeded()
 	// After a revocation in this epoch, only a lease from a later one can be valid.
@@ -141,9 +140,6 @@ func (s *Source) SelectAttempt(request fetch.Request, nodeTime time.Duration) fe
 	}
 	return &attempt{source: s, holder: holder, key: key}
 }
-
-// postponeSample precedes a fetch of slivers, which serves as a sample.
-func (s *Source) postponeSample() { s.sampleTime.Store(int64(time.Since(s.creationTime))) }
 
 // attempt is one read of a copy.
 type attempt struct {
@@ -176,7 +172,6 @@ func (a *attempt) Fetch(ctx context.Context, request fetch.Request, sink downloa
 		s.hits.Inc()
 		return result, nil
 	}
-	s.postponeSample()
 	if s.misses.Inc(); errors.Is(err, errOutdated) || errors.Is(err, errDamaged) {
 		s.reportCopy(a.holder.GetMember(), wire.ReportCopyRequest{ID: request.ID, IsContentDamaged: errors.Is(err, errDamaged)})
 	}

@@ -118,9 +118,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *measure
 	plans := b.listPlans()
 	if b.share.Index, b.share.Count = options.Placement.GetGeneratorPosition(); b.share.Index >= 0 {
 		b.workload = workload.New(s, options.Seed)
-		if err := b.storeCorpus(ctx); err != nil {
-			return nil, err
-		}
+	}
+	if err := b.storeCorpus(ctx); err != nil {
+		return nil, err
+	}
+	if b.workload != nil {
 		if err := b.calibrateBackground(ctx); err != nil {
 			return nil, err
 		}

@@ -25,17 +25,26 @@ const (
 	throttlePollInterval   = 20 * time.Millisecond
 )
 
+// storeCorpus uploads this machine's share of the corpus, if it has one.
 func (b *bench) storeCorpus(ctx context.Context) error {
-	b.result.CorpusBytes = workload.SumSizes(b.workload.Stored)
-	b.Logger.Info("storing the corpus with links uncapped", "blobs", len(b.workload.Stored), "mb",
+	var share workload.Share
+	if share.Index, share.Count = b.Placement.GetUploaderPosition(); share.Index < 0 {
+		return nil
+	}
+	corpus := b.workload
+	if corpus == nil {
+		corpus = workload.New(b.scenario, b.Seed)
+	}
+	b.result.CorpusBytes = workload.SumSizes(corpus.Stored)
+	b.Logger.Info("storing the corpus with links uncapped", "blobs", len(corpus.Stored), "mb",
 		b.result.CorpusBytes/1e6)
 	client := load.NewClient(load.Config{
-		URLs: b.testbed.GetBlobURLs(), Token: b.testbed.Cluster.Token, Pool: b.workload.Pool,
+		URLs: b.testbed.GetBlobURLs(), Token: b.testbed.Cluster.Token, Pool: corpus.Pool,
 		WaitForCapacity: b.newUploadThrottle(),
 	})
 	defer client.Close()
 	startTime := time.Now()
-	err := client.UploadAll(ctx, slices.Concat(b.workload.Expiring, b.workload.Stored), b.share)
+	err := client.UploadAll(ctx, slices.Concat(corpus.Expiring, corpus.Stored), share)
 	b.result.LoadTime = time.Since(startTime)
 	b.saveMetrics(ctx, "upload-metrics") // A restart of the gateways resets their counters.
 	return err

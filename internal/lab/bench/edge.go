@@ -65,6 +65,8 @@ func (b *bench) startNginx(ctx context.Context) (urls []string, err error) {
 }
 
 // adaptNginxFile makes the edits that an operator makes to the nginx file of 81d8f49.
+// That file needs a --gimbal of 81d8f49, and --gateway-flag=--trusted-proxy=10.201.255.254/32, so that gateways tell its
+// clients apart. nginx evicts lazily, so some cold reads hit it: for edge-misses, add $request_id to its cache key.
 func adaptNginxFile(configuration string, gatewayAddresses []string, cacheMB float64) (string, error) {
 	var servers strings.Builder
 	for _, address := range gatewayAddresses {

@@ -1,5 +1,3 @@
-// Package peers measures Gimbal, MinIO, SeaweedFS and nginx one after another, on the same links,
-// corpus and load generator.
 package peers
 
 import (

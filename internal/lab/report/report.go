@@ -1,4 +1,3 @@
-// Package report turns the measurements of a benchmark into metrics and verdicts, as text, JSON or a plot.
 package report
 
 import (

@@ -103,11 +103,16 @@ func (p Placement) GetBarrierAddress() netip.AddrPort {
 }
 
 // GetGeneratorPosition returns this machine's index among the load generators, or -1, and their number.
-func (p Placement) GetGeneratorPosition() (index, count int) {
+func (p Placement) GetGeneratorPosition() (index, count int) { return p.getPartPosition(partLoad) }
+
+// GetUploaderPosition is the same among the machines that store the corpus. Those run the gateways, whose metrics pace the upload.
+func (p Placement) GetUploaderPosition() (index, count int) { return p.getPartPosition(partGateway) }
+
+func (p Placement) getPartPosition(part string) (index, count int) {
 	if !p.IsDistributed() {
 		return 0, 1
 	}
-	return slices.Index(p.machinesByPart[partLoad], p.localIndex), len(p.machinesByPart[partLoad])
+	return slices.Index(p.machinesByPart[part], p.localIndex), len(p.machinesByPart[part])
 }
 
 // GetNodeMachine returns the position, among the machines that run nodes, of the one with the node of this index, and

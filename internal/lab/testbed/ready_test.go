@@ -57,8 +57,8 @@ func openUploadingCluster(t *testing.T, isNodeDown func() bool, gatewayHandler h
 	return opened
 }
 
-func TestHostWithoutGatewayIsReadyDuringTheCorpusUpload(t *testing.T) {
-	for part, expectedLookupCount := range map[string]int{partNode: 0, partLoad: blob.DefaultPartitionCount} {
+func TestHostIsReadyDuringTheCorpusUpload(t *testing.T) {
+	for part, expectedLookupCount := range map[string]int{partNode: 0, partLoad: 0, partGateway: blob.DefaultPartitionCount} {
 		t.Run(part, func(t *testing.T) {
 			t.Parallel()
 			placement, err := ParsePlacement(t.Context(), []string{"192.0.2.1", "192.0.2.2=" + part}, 1)
@@ -78,9 +78,9 @@ func TestHostWithoutGatewayIsReadyDuringTheCorpusUpload(t *testing.T) {
 	}
 }
 
-func TestGeneratorWaitsForTheNodesOfALateHost(t *testing.T) {
+func TestUploaderWaitsForTheNodesOfALateHost(t *testing.T) {
 	t.Parallel()
-	placement, err := ParsePlacement(t.Context(), []string{"192.0.2.1", "192.0.2.2=load"}, 1)
+	placement, err := ParsePlacement(t.Context(), []string{"192.0.2.1", "192.0.2.2=gateway"}, 1)
 	require.NoError(t, err)
 	// The node comes up later than a quorum alone would make the cluster ready.
 	upTime := time.Now().Add(8 * time.Second)

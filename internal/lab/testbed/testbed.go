@@ -132,10 +132,10 @@ func Start(ctx context.Context, config Config) (_ *Testbed, err error) {
 	return t, nil
 }
 
-// waitUntilReady waits for the whole cluster only on a machine that generates load. The others send no
-// requests, and would otherwise wait for the end of the generators' corpus upload.
+// waitUntilReady waits for the whole cluster only on a machine that stores the corpus. The others send no
+// requests yet, and would otherwise wait for the end of that upload.
 func (t *Testbed) waitUntilReady(ctx context.Context) error {
-	if index, _ := t.config.Placement.GetGeneratorPosition(); index < 0 {
+	if index, _ := t.config.Placement.GetUploaderPosition(); index < 0 {
 		return t.Cluster.WaitForProcesses(ctx)
 	}
 	// A quorum is not enough: nodes of a machine that starts late would miss the corpus.

@@ -1,5 +1,5 @@
 // Package unattended runs scheduled rotations on real processes with small, mixed and nearly full disks, under load
-// and one gray failure at a time. docs/internals/lab.md describes the run.
+// and one gray failure at a time. journal/design/lab.md describes the run.
 package unattended
 
 import (

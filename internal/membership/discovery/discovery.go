@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -32,6 +33,8 @@ const (
 	// isolationDelay exceeds the time that a controller needs to report a silent node as down.
 	// With a shorter one, an outage of the nodes would first look like the isolation of every gateway.
 	isolationDelay = 20 * time.Second
+	// maxPolicyAge equals fetch.MaxResultAge, after which a gateway that reaches no node serves nothing from its cache either.
+	maxPolicyAge = 25 * time.Second
 )
 
 var (
@@ -56,7 +59,10 @@ type Monitor struct {
 	// reachesShards is the result of the latest round, and isRoutable the verdict that follows from all rounds.
 	reachesShards, isRoutable atomic.Bool
 
-	firstRoundEnded chan struct{}
+	// policyTime is the start of the latest round in which a node or a controller answered, or nil.
+	policyTime atomic.Pointer[time.Time]
+
+	firstRoundEnded, roundDue chan struct{}
 
 	// Only Run uses the fields below.
 	hasReachedShards bool
@@ -66,7 +72,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor whose caller must call Run.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{config: config, firstRoundEnded: make(chan struct{})}
+	return &Monitor{config: config, firstRoundEnded: make(chan struct{}), roundDue: make(chan struct{}, 1)}
 }
 
 // WaitForFirstRound returns once the agent has the newest documents among the nodes in reach, or ctx ends.
@@ -91,6 +97,20 @@ func (m *Monitor) CheckReadiness() error {
 		return errIsolated
 	}
 	return nil
+}
+
+// IsPolicyOutdated reports whether the gateway may have missed a block or a revocation for over maxPolicyAge. After a
+// pause or a partition, reads and writes of the nodes can succeed before the next round has ended.
+func (m *Monitor) IsPolicyOutdated() bool {
+	policyTime := m.policyTime.Load()
+	if policyTime == nil {
+		return !m.config.Agent.HasControllerContact()
+	}
+	if wait.GetAge(*policyTime) <= maxPolicyAge {
+		return false
+	}
+	wait.SendSignal(m.roundDue) // The timer of Run misses a suspension of the machine, and a step of the wall clock.
+	return true
 }
 
 // ReachesShards reports whether f + 1 shards answered the latest round.
@@ -123,8 +143,13 @@ func (m *Monitor) Run(ctx context.Context) {
 		if delay > 0 {
 			endFirstRound()
 		}
+		var roundDue <-chan struct{}
+		if delay == roundInterval {
+			roundDue = m.roundDue
+		}
 		select {
 		case <-time.After(delay):
+		case <-roundDue:
 		case <-changed:
 		case <-ctx.Done():
 		}
@@ -133,19 +158,23 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // runRound returns the delay before the next round, which is 0 if a newer committee has cut this one short.
 func (m *Monitor) runRound(ctx context.Context) time.Duration {
-	agent := m.config.Agent
+	agent, startTime := m.config.Agent, time.Now()
 	current := agent.GetCommittee()
 	var result queryResult
 	if current != nil {
 		result = m.queryReplicas(ctx, current)
 	}
-	isReachedByPeer := false
+	isReachedByPeer, hasNodeAnswer := false, result.reachedCount > 0
 	if !result.hasQuorum && !agent.HasControllerContact() && agent.GetCommittee() == current {
 		peers := m.selectOtherPeers(current)
 		m.exchangeDocuments(ctx, peers, func(target rpc.Target, reply wire.CommitteeExchange) bool {
 			isReachedByPeer = isReachedByPeer || target.Role == identity.RoleGateway && reply.ReachesShards
+			hasNodeAnswer = hasNodeAnswer || target.Role == identity.RoleNode
 			return agent.GetCommittee() != current
 		})
+	}
+	if hasNodeAnswer || agent.HasControllerContact() {
+		m.policyTime.Store(&startTime)
 	}
 	if agent.GetCommittee() != current {
 		return 0

@@ -142,7 +142,6 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 			report.HeldSlots[partition] = held
 		}
 	}
-	report.HasUnknownRecord = len(report.HeldSlots) > 0 && r.Releaser.HasUnknownRecord()
 	r.Metrics.VotingSlots.Set(float64(votingCount))
 	r.Backfiller.FillReport(&report, current)
 	r.completeness.fillReport(&report, current.Partitions)

@@ -77,12 +77,15 @@ func (x *index) addValues(batch *pebble.Batch) {
 	}
 }
 
-// clearMarkers removes the synced marker of every partition in one change.
+// clearMarkers removes the synced marker of every partition in one change, and keeps it for GetLastMarker.
 func (x *index) clearMarkers() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.sequence++
 	for partition := range x.buffers {
+		if value := encodeMarker(x.buffers[partition].marker); x.buffers[partition].synced && value != nil {
+			x.values[string(getFormerMarkerKey(partition))] = bufferedValue{value, x.sequence}
+		}
 		x.buffers[partition].synced, x.buffers[partition].markerSequence = false, x.sequence
 	}
 	wait.SendSignal(x.changed)

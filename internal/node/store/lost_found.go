@@ -37,7 +37,7 @@ func (g *garbageCollector) setUnknownFilesAside(context.Context) error {
 		// A store with a read-only index has not completed its Open, which may still adopt the file.
 		if isLoaded || g.store.index.db.readOnly {
 			fileCount++
-		} else if moveError := g.moveToLostFound(name); moveError != nil && !errors.Is(moveError, fs.ErrNotExist) {
+		} else if moveError := g.moveToLostFound(g.store.segments.directory, name, name); moveError != nil && !errors.Is(moveError, fs.ErrNotExist) {
 			fileCount, err = fileCount+1, cmp.Or(err, moveError)
 		}
 	}
@@ -60,28 +60,28 @@ func (set *segmentSet) getFileState(name string) (isListed, isLoaded bool) {
 	return isLoaded && !target.isUnlisted, isLoaded
 }
 
-// moveToLostFound renames an entry of the segment directory. It replaces no file, and a program that has the file open
+// moveToLostFound renames the entry name of sourceDirectory to newName. It replaces no file, and a program that has the file open
 // can continue to write it.
-func (g *garbageCollector) moveToLostFound(name string) error {
+func (g *garbageCollector) moveToLostFound(sourceDirectory, name, newName string) error {
 	fileSystem, directory := g.store.config.FS, g.store.getPath(lostFoundDirectoryName)
 	if err := g.store.retryWithReserve(func() error { return durable.CreateDirectory(fileSystem, directory) }); err != nil {
 		return err
 	}
-	destination := fileSystem.PathJoin(directory, name)
+	destination := fileSystem.PathJoin(directory, newName)
 	for suffix := 1; ; suffix++ {
 		if _, err := fileSystem.Stat(destination); errors.Is(err, fs.ErrNotExist) {
 			break
 		} else if err != nil {
 			return err
 		}
-		destination = fmt.Sprintf("%s.%d", fileSystem.PathJoin(directory, name), suffix)
+		destination = fmt.Sprintf("%s.%d", fileSystem.PathJoin(directory, newName), suffix)
 	}
-	if err := fileSystem.Rename(fileSystem.PathJoin(g.store.segments.directory, name), destination); err != nil {
+	if err := fileSystem.Rename(fileSystem.PathJoin(sourceDirectory, name), destination); err != nil {
 		return err
 	}
-	g.store.config.Logger.Warn("set aside a file that the store does not know; run 'gimbal import' on it, and then delete it", "path", destination)
+	g.store.config.Logger.Warn("set aside a file that the store or the cluster does not know; run 'gimbal import' on it, and then delete it", "path", destination)
 	if err := durable.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(fileSystem, g.store.segments.directory)
+	return durable.SyncDirectory(fileSystem, sourceDirectory)
 }

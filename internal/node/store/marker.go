@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,9 +15,16 @@ import (
 type Marker struct {
 	// Era is that of a complete round. The index has every record that was certified before it, unless that has been replaced
 	// or dropped.
-	Era blob.Era
+	Era blob.Era `cbor:"1,keyasint"`
 	// Epoch is that of the round. A cluster that has lost its state repeats eras, but no epoch.
-	Epoch uint64
+	Epoch uint64 `cbor:"2,keyasint"`
+}
+
+// formerMarkerPrefix is followed by the key of a marker that an old store has lost. The value is that marker.
+const formerMarkerPrefix = 'o'
+
+func getFormerMarkerKey(partition int) []byte {
+	return append([]byte{formerMarkerPrefix}, getMarkerKey(partition)...)
 }
 
 // encodeMarker returns the empty value of the earlier formats for era 0.
@@ -27,6 +35,12 @@ func encodeMarker(marker Marker) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(marker.Era)), marker.Epoch)
 }
 
+func decodeMarker(value []byte) Marker {
+	var encoded [12]byte
+	copy(encoded[:], value)
+	return Marker{blob.Era(binary.LittleEndian.Uint32(encoded[:])), binary.LittleEndian.Uint64(encoded[4:])}
+}
+
 func (x *index) loadMarker(partition int) error {
 	value, closer, err := x.db.Get(getMarkerKey(partition))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -35,12 +49,10 @@ func (x *index) loadMarker(partition int) error {
 		return err
 	}
 	defer closer.Close()
-	var encoded [12]byte
-	copy(encoded[:], value)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.buffers[partition].synced = true
-	x.buffers[partition].marker = Marker{blob.Era(binary.LittleEndian.Uint32(encoded[:])), binary.LittleEndian.Uint64(encoded[4:])}
+	x.buffers[partition].marker = decodeMarker(value)
 	return nil
 }
 
@@ -71,6 +83,22 @@ func (x *RecordIndex) GetMarker(partition int) (era blob.Era, hasMarker bool) {
 	}
 	marker, hasMarker := x.index.getMarker(partition)
 	return marker.Era, hasMarker
+}
+
+// GetLastMarker returns the synced marker of partition, or else the one that the store had before it was found old, or the
+// zero value. No old record of the index had been deleted before that era.
+func (x *RecordIndex) GetLastMarker(partition int) (Marker, error) {
+	if marker, hasMarker := x.index.getMarker(partition); hasMarker {
+		return marker, nil
+	}
+	key := getFormerMarkerKey(partition)
+	values, err := x.index.listValues(key, append(slices.Clone(key), 0), 1)
+	return decodeMarker(slices.Concat(values...)), err
+}
+
+// ForgetLastMarker must precede the merge of an old record that may be deleted, into an index without a marker.
+func (x *RecordIndex) ForgetLastMarker(partition int) {
+	x.index.putKey(getFormerMarkerKey(partition), nil)
 }
 
 // IsSynced reports whether partition has a synced marker of the floor's era or a later one. With an earlier one, the

@@ -124,7 +124,7 @@ func (l loader) loadIndex() error {
 		return err
 	}
 	isOld, err := l.loadCounters()
-	if err := cmp.Or(err, l.collector.loadErasedBytes(), l.loadUndecidedRecords()); err != nil {
+	if err := cmp.Or(err, l.collector.loadErasedBytes(), l.loadUndecidedRecords(), l.index.loadLossEpoch()); err != nil {
 		return err
 	}
 	if version > 0 {
@@ -137,6 +137,7 @@ func (l loader) loadIndex() error {
 	}
 	l.segments.saveNextNumber()
 	l.deleteObsoleteKeys()
+	_ = l.config.FS.Remove(l.getPath(partialArchiveName)) // Its pairs are still indexed.
 	return nil
 }
 

@@ -89,6 +89,8 @@ type Store struct {
 	writers sync.Map // the set of open *PairWriter
 	// appenderCount is the PairAppenders that have a segment open.
 	appenderCount atomic.Int64
+	// archiveSemaphore serialises WriteArchive.
+	archiveSemaphore chan struct{}
 }
 
 type metrics struct {
@@ -135,7 +137,7 @@ func Open(config Config) (*Store, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{config: config, metrics: newMetrics(config.Registerer)}
+	s := &Store{config: config, metrics: newMetrics(config.Registerer), archiveSemaphore: make(chan struct{}, 1)}
 	s.storeDirectory = &storeDirectory{fs: config.FS, path: config.Directory, params: config.Params}
 	s.diskMonitor = &diskMonitor{store: s, probeSemaphore: make(chan struct{}, 1)}
 	s.collector = &garbageCollector{store: s, unverifiedPaths: map[string]bool{}}

@@ -16,9 +16,11 @@ const (
 	// MinBackgroundRate, in bytes/s, is admitted however busy the cores are.
 	MinBackgroundRate = 64e3
 	// Once work has waited at that rate for baselineTime, the minimum doubles in each floorDoublingTime, up to
-	// maxFloorPerThread for each of GOMAXPROCS. That takes at most about 1% of the cores.
+	// maxFloorPerThread for each of GOMAXPROCS. That takes at most about 1% of the cores. It is a budget of the whole
+	// cluster, so a node may also use the shares of up to maxIdlePeerCount nodes without such work.
 	floorDoublingTime = 5 * time.Second
 	maxFloorPerThread = 256e3
+	maxIdlePeerCount  = 3
 	// initialRate is the highest rate after a time without work.
 	initialRate = 256e3
 	// OverdueFloor is the floor of ClassHandover at which background work no longer yields cores.
@@ -59,6 +61,8 @@ type BackgroundPacer struct {
 
 	mutex   sync.Mutex
 	urgency float64 // from 0 to 1
+	// idlePeerCount is the nodes without background work for each node that has some.
+	idlePeerCount float64
 	// The delays are in nanoseconds.
 	reportedDelay                          ewma.DecayingValue
 	meanDelay, minMeanDelay, baselineDelay float64
@@ -78,6 +82,13 @@ func (p *BackgroundPacer) SetHandoverFloor(floor float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.urgency = min(max(floor/OverdueFloor, 0), 1)
+}
+
+// SetWorkerShare sets the share of the cluster's nodes that have background work, from 0 to 1. It is initially 1.
+func (p *BackgroundPacer) SetWorkerShare(share float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idlePeerCount = min(1/share-1, maxIdlePeerCount)
 }
 
 // AddReport records the core delay of a sender.
@@ -149,8 +160,9 @@ func (p *BackgroundPacer) getUsedRate(now time.Time) float64 {
 func (p *BackgroundPacer) updateFloor(elapsed float64) {
 	if isStarved := p.debt > 0 && p.limit <= p.floor; !isStarved {
 		p.starvedSeconds = max(p.starvedSeconds-elapsed, 0)
-	} else if p.floor < maxFloorPerThread*float64(runtime.GOMAXPROCS(0)) {
-		p.starvedSeconds += elapsed
+	} else {
+		maxFloor := maxFloorPerThread * float64(runtime.GOMAXPROCS(0)) * (1 + p.idlePeerCount)
+		p.starvedSeconds = min(p.starvedSeconds+elapsed, baselineTime.Seconds()+floorDoublingTime.Seconds()*math.Log2(maxFloor/MinBackgroundRate))
 	}
 	p.floor = MinBackgroundRate * math.Exp2(max(p.starvedSeconds-baselineTime.Seconds(), 0)/floorDoublingTime.Seconds())
 }

@@ -85,6 +85,14 @@ func TestBackgroundWorkKeepsItsMinimumRateUntilItIsOverdue(t *testing.T) {
 		rate, _ = cores.runFor(time.Minute, 200_000)
 		require.InEpsilon(t, 4*maxFloorPerThread, rate, 0.1)
 
+		// Bug 6181: the shares of the nodes without work were unused.
+		for _, test := range []struct{ workerShare, expectedRatio float64 }{{0.5, 2}, {0, 4}, {0.1, 4}, {1, 1}} {
+			cores.pacer.SetWorkerShare(test.workerShare)
+			cores.runFor(floorDoublingTime, 200_000)
+			rate, _ = cores.runFor(5*time.Second, 200_000)
+			require.InEpsilon(t, test.expectedRatio*4*maxFloorPerThread, rate, 0.1, "%+v", test)
+		}
+
 		cores.pacer.SetHandoverFloor(OverdueFloor)
 		rate, _ = cores.runFor(time.Second, 200_000)
 		require.InEpsilon(t, fullRate, rate, 0.01)

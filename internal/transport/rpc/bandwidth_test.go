@@ -278,3 +278,49 @@ func TestSmallMessagesFillLinkDespiteJitter(t *testing.T) {
 		require.Greater(t, rate, 0.8*3*linkRate)
 	})
 }
+
+// countingNetwork counts the dialed connections that are open.
+type countingNetwork struct {
+	rpc.Network
+	openCount atomic.Int64
+}
+
+type countedConn struct {
+	rpc.Conn
+	recordClose func()
+}
+
+func (n *countingNetwork) Dial(ctx context.Context, address string, expected identity.Peer) (rpc.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address, expected)
+	if err != nil {
+		return nil, err
+	}
+	n.openCount.Add(1)
+	return countedConn{conn, sync.OnceFunc(func() { n.openCount.Add(-1) })}, nil
+}
+
+func (c countedConn) Close() error {
+	c.recordClose()
+	return c.Conn.Close()
+}
+
+func TestParallelHandoverConnectionsCloseSoonAfterTheirLastCall(t *testing.T) {
+	runStar(t, 1, func(t *testing.T, s *star) {
+		network := &countingNetwork{Network: s.network.NewHost(identity.Peer{Role: identity.RoleNode, ID: "new-owner"})}
+		s.nodes = append(s.nodes, rpc.NewEndpoint(rpc.Config{Network: network}))
+		t.Cleanup(s.nodes[1].Close)
+		for callCount := 0; network.openCount.Load() < 2; callCount++ {
+			require.Less(t, callCount, 1000, "the handover opened no second connection")
+			part, err := s.fetchBytes(1, 0, rpc.ClassHandover, 0, len(zeros))
+			require.NoError(t, err)
+			part.Release()
+		}
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 1, network.openCount.Load())
+		require.True(t, s.nodes[1].IsConnected(getTarget(0), rpc.ClassHandover))
+		for range 2 {
+			_, err := s.fetchBytes(1, 0, rpc.ClassHandover, 0, 1000)
+			require.NoError(t, err)
+		}
+	})
+}

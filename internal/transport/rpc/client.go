@@ -124,9 +124,12 @@ type clientConnection struct {
 	refusal        error // what new calls fail with while there is no usable conn
 }
 
-func newClientConnection(e *Endpoint, lane Class) *clientConnection {
+func newClientConnection(e *Endpoint, key routeKey) *clientConnection {
 	c := &clientConnection{calls: map[uint32]*PendingCall{}}
-	c.endpoint, c.side, c.maxIdleTicks, c.lane = e, c, clientIdleTicks, lane
+	c.endpoint, c.side, c.maxIdleTicks, c.lane = e, c, clientIdleTicks, key.lane
+	if key.index > 0 && key.lane == ClassHandover.GetLane() {
+		c.maxIdleTicks = parallelIdleTicks
+	}
 	return c
 }
 

@@ -22,6 +22,9 @@ const (
 	// that its close does not race with a new call.
 	clientIdleTicks = 300
 	serverIdleTicks = 2 * clientIdleTicks
+	// parallelIdleTicks applies to the further connections of a fast handover. Below silenceTicks, a connection with
+	// open calls to a paused peer would count as idle.
+	parallelIdleTicks = silenceTicks
 )
 
 var errIdle = errors.New("connection is idle")

@@ -105,7 +105,7 @@ func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 		if time.Now().Before(r.retryAt) {
 			return nil, r.err
 		}
-		client, previousErr := newClientConnection(e, key.lane), r.err
+		client, previousErr := newClientConnection(e, key), r.err
 		client.sharesThreads = key.target.Role == identity.RoleNode && !key.lane.UsesCredits()
 		if !e.startGoroutine(func() { e.runClient(client, key, previousErr) }) {
 			return nil, ErrClosed

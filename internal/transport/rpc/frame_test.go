@@ -70,7 +70,7 @@ func FuzzConnectionReleasesEverything(f *testing.F) {
 		require.Error(t, server.run(newScriptedConn(data)))
 		server.cancelAllCalls()
 
-		client, receiver := newClientConnection(endpoint, ClassWrite), &singlePartReceiver{done: make(chan error, 2)}
+		client, receiver := newClientConnection(endpoint, routeKey{lane: ClassWrite}), &singlePartReceiver{done: make(chan error, 2)}
 		require.NoError(t, client.addCall(&PendingCall{receiver: receiver}, newOutgoingMessage(frame{kind: frameRequest}, nil, nil), false))
 		err := client.run(newScriptedConn(data))
 		client.mutex.Lock()

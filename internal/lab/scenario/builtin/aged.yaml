@@ -1,5 +1,6 @@
 name: aged
 description: The reads of fleet, without its faults, before and after 25 rotations without reads.
+# It needs --scale 0.05.
 base: fleet
 # Reads renew what has aged, and far sooner in this corpus than in a real one, so the runs are short.
 duration: 15s

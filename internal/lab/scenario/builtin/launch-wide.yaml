@@ -1,5 +1,6 @@
 name: launch-wide
 description: A launch on 12 gateways, of which one is short of CPU, with a corpus of twice their caches.
+# It is meant for several hosts. In runs under a minute, the caches still hold the control run's reads, so none is cold.
 base: launch
 cluster: {gateways: 12, gateway_throttle: 0.75}
 corpus: {size_mb: 9600}

@@ -1,5 +1,6 @@
 name: noisy-clients
 description: Beside a background from many addresses, crawls, absent and expired IDs, tiny ranges and handshakes arrive in turn.
+# Run it with and without --edge, which omits TLS and the handshakes.
 duration: 130s
 # The handshakes must exceed the gateways' cores, and stay within the generator's.
 cluster: {tls: true, gateway_cores: 4}

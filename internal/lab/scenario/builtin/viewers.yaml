@@ -1,5 +1,6 @@
 name: viewers
 description: 10,000 clients of one gateway read clips from random offsets at 30 to 200 KB/s, beside a light background.
+# Run it with and without --edge.
 cluster: {link_mbit: 0, gateways: 1}
 corpus: {size_mb: 1000}
 background: {requests_per_second: 100, addresses: 256}

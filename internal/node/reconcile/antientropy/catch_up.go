@@ -190,7 +190,7 @@ func (s *Syncer) verifyPage(ctx context.Context, c *committee.Committee, partiti
 			removed = append(removed, *stored)
 		}
 	}
-	return s.removeOldRecords(partition, removed)
+	return s.removeOldRecords(ctx, partition, removed)
 }
 
 // mergeOtherRecords reports whether the index now includes others, which a peer holds in place of records. Only then does

@@ -53,6 +53,12 @@ func (s *Syncer) MergeTrustedRecords(partition int, records []blob.Record) error
 	if err := s.restrictMarks(&current.Partitions[partition], policy, newer); err != nil {
 		return err
 	}
+	isUnverified := func(record blob.Record) bool {
+		return current.View.Committee.IsOld(&record) && policy.IsRetained(&record)
+	}
+	if !s.Store.IsSynced(partition) && slices.ContainsFunc(newer, isUnverified) {
+		s.Store.ForgetLastMarker(partition)
+	}
 	authoritative := s.GetAuthoritativeShards(current, partition)
 	unacknowledged := s.findUnacknowledgedBlobs(current, policy, partition, newer)
 	for _, missed := range unacknowledged {

@@ -2,13 +2,13 @@ package antientropy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -115,7 +115,7 @@ func (s *Syncer) describeOldRecords(request wire.CheckRequest, reply *wire.Check
 	}
 	// Under a later floor, the index would call a key absent whose tombstone the caller still needs.
 	reply.Epoch = current.GetEpoch()
-	reply.IsSynced = reply.IsSynced && s.Store.IsSynced(request.Partition)
+	reply.IsSynced, reply.LossEpoch = reply.IsSynced && s.Store.IsSynced(request.Partition), s.Store.GetLossEpoch()
 	s.queueOffer(refuted)
 	return nil
 }
@@ -125,6 +125,7 @@ func (s *Syncer) requestOldRecordCheck(
 	ctx context.Context, c *committee.Committee, node committee.NodeID, partition int, records []blob.Record,
 ) (reply wire.CheckReply, isValid bool) {
 	reply, err := s.requestRecordCheck(ctx, c, node, wire.CheckRequest{Partition: partition, Records: records, AreOld: true})
+	s.Store.RaiseLossEpoch(min(reply.LossEpoch, c.Epoch))
 	return reply, err == nil && reply.Epoch == c.Epoch && len(reply.HasKey) == len(records)
 }
 
@@ -180,7 +181,7 @@ func (s *Syncer) checkOffer(ctx context.Context, offer oldRecordOffer) error {
 		return fmt.Errorf("too few voters of partition %d answered for %d old records", offer.partition, undecidedCount)
 	}
 	if offer.peer == "" {
-		return s.removeOldRecords(offer.partition, refuted)
+		return s.removeOldRecords(ctx, offer.partition, refuted)
 	}
 	if len(refuted) > 0 {
 		s.reportRecords(ctx, c, offer.peer, wire.CheckRequest{Partition: offer.partition, Records: refuted, IsRefuted: true, AreOld: true})
@@ -206,23 +207,45 @@ func (s *Syncer) mergeCheckedRecords(
 	return s.MergeTrustedRecords(partition, records)
 }
 
-// removeOldRecords removes those of records that the index of partition still has, and has their pairs collected. A former
-// owner that is declared lost keeps them for an import, since its successors may have started from no index.
-func (s *Syncer) removeOldRecords(partition int, records []blob.Record) error {
+// removeOldRecords removes those of records that the index of partition still has, and has their pairs collected. It first
+// sets aside those that the other shards may have lost.
+func (s *Syncer) removeOldRecords(ctx context.Context, partition int, records []blob.Record) error {
+	retention := s.Collector.GetRetention(s.GetRoles())
+	var deleted, unknown []blob.Record
+	for _, record := range records {
+		if retention.IsRetained(&record) && s.Store.MayHaveLost(&record) {
+			unknown = append(unknown, record)
+		} else {
+			deleted = append(deleted, record)
+		}
+	}
+	if err := s.deleteOldRecords(partition, deleted, false); err != nil {
+		return err
+	}
+	return s.Collector.SetAsideRecords(ctx, partition, unknown, committee.NewFullSet(s.Params.ShardCount), func(batch []blob.Record) error {
+		return s.deleteOldRecords(partition, batch, true)
+	})
+}
+
+// deleteOldRecords also deletes the pairs that only records keep, if isSetAside. The collector would wait until the index is
+// synced, and the next archive needs their space.
+func (s *Syncer) deleteOldRecords(partition int, records []blob.Record, isSetAside bool) error {
 	if len(records) == 0 {
 		return nil
-	} else if current := s.GetRoles(); current.IsLost(s.Self) && current.Partitions[partition].Owned.IsEmpty() {
-		return errors.New("the node is declared lost")
 	}
 	lock := s.GetPartitionLock(partition)
 	lock.Lock()
 	defer lock.Unlock()
+	var ids []blob.ID
 	for _, record := range records {
 		if err := s.Store.DeleteRecord(record); err != nil {
 			return err
 		}
-		s.Collector.CheckBlob(record.ID)
+		if s.Collector.CheckBlob(record.ID); isSetAside && !s.Collector.IsCommitExpected(record.ID) {
+			ids = append(ids, record.ID)
+		}
 	}
 	s.Logger.Info("removed records below the floor that the other shards lack", "partition", partition, "record_count", len(records))
-	return nil
+	retention := s.Collector.GetRetention(s.GetRoles())
+	return s.Store.DeletePairs(slices.Compact(ids), func(_ int, record *blob.Record, _ store.Pair) bool { return !retention.IsRetained(record) })
 }

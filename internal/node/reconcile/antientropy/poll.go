@@ -108,6 +108,7 @@ func (s *Syncer) requestDigests(
 			Partitions:     partitions,
 			DigestsHash:    new(blob.Sum(own)),
 			UndecidedAfter: undecidedAfter,
+			IsExpedited:    s.Agent.IsPollExpedited(poll.committee.Epoch),
 		},
 	})
 	switch {

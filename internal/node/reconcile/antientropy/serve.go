@@ -15,6 +15,9 @@ var errIndexDropped = errors.New("the peer has dropped an index")
 // GetDigests describes the indexes as they are after the fence of the reply's epoch.
 func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsReply, digests []byte, err error) {
 	view := s.Agent.GetView()
+	if request.IsExpedited && request.Epoch == view.Committee.Epoch {
+		s.Agent.ExpeditePoll(request.Epoch)
+	}
 	reply.Epoch, reply.Accepted = view.Committee.Epoch, view.AcceptedPartitions.Intersect(request.Partitions)
 	for partition := range request.Partitions.All() {
 		// The lock keeps the index from being dropped between the marker and the digest.
@@ -30,7 +33,7 @@ func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsR
 		}
 		digests = append(digests, digest...)
 	}
-	if request.DigestsHash != nil && *request.DigestsHash == blob.Sum(digests) {
+	if reply.LossEpoch = s.Store.GetLossEpoch(); request.DigestsHash != nil && *request.DigestsHash == blob.Sum(digests) {
 		reply.IsEqual, digests = true, nil
 	}
 	return reply, digests, nil

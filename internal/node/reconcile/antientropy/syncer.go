@@ -175,11 +175,10 @@ func (s *Syncer) DropIndex(partition int) {
 
 // isFollowing reports whether the node keeps the index of partition current. A former owner does
 // so until it drops the index, so that it learns of deletions while it still serves slivers.
-// A voter that has lost its index restores it. A lost node does not catch up with the floor, which would remove records.
+// A voter that has lost its index restores it.
 func (s *Syncer) isFollowing(current *assignment.Roles, partition int) bool {
 	own := &current.Partitions[partition]
 	_, hasMarker := s.Store.GetMarker(partition)
-	hasMarker = hasMarker && (s.Store.IsSynced(partition) || !current.IsLost(s.Self))
 	return !own.GetDesired().IsEmpty() || hasMarker ||
 		!own.VoterShards.IsEmpty() && s.Store.GetRecency() != store.Current
 }
@@ -281,11 +280,14 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 	lock.Lock()
 	defer lock.Unlock()
 	s.mutex.Lock()
-	wasDropped := state.round != round
+	wasDropped, hasLoss := state.round != round, round.hasLoss()
 	s.mutex.Unlock()
 	// Under a higher floor, the round's polls may have ignored records that the marker would promise.
 	if wasDropped || s.Agent.GetCommittee().Era.GetFloor() != round.era.GetFloor() {
 		return
+	}
+	if hasLoss {
+		s.Store.RaiseLossEpoch(round.epoch)
 	}
 	// A periodic round promises nothing durable, so it also completes on a failing disk.
 	isFirst := s.GetSyncTime(partition) == nil
@@ -319,6 +321,7 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 // countAnswers adds a peer's merged indexes to the open rounds.
 func (s *Syncer) countAnswers(poll indexPoll, reply wire.DigestsReply, partitions committee.PartitionSet) {
 	memberIndex := poll.committee.GetMemberIndex(poll.member.ID)
+	s.Store.RaiseLossEpoch(min(reply.LossEpoch, poll.committee.Epoch))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for partition := range partitions.All() {

@@ -1,6 +1,7 @@
 package assignment
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -155,12 +156,6 @@ func (p *PartitionRoles) GetWitnessShards(recordEpoch uint64) committee.ShardSet
 // NeedsAcceptance reports whether the node owns a shard for which it is not yet accepted.
 func (p *PartitionRoles) NeedsAcceptance() bool { return p.Owned != p.Accepted }
 
-// IsLost reports whether the operator has declared node lost.
-func (r *Roles) IsLost(node committee.NodeID) bool {
-	member, _ := r.View.Committee.GetMember(node)
-	return member.Lost
-}
-
 // GetHolders returns the nodes that may hold the pairs of a slot, the most likely one first.
 func (r *Roles) GetHolders(slot Slot) []committee.NodeID {
 	assignment := r.View.Committee.GetSlot(slot.Partition, slot.Shard)
@@ -171,30 +166,50 @@ func (r *Roles) GetHolders(slot Slot) []committee.NodeID {
 	return slices.Concat(assignment.Sources, owner)
 }
 
-// AreMostMembersSources reports whether over half of the members are the first source of an incomplete slot.
-func (r *Roles) AreMostMembersSources() bool {
-	c, isSource := r.View.Committee, map[committee.NodeID]bool{}
+func (r *Roles) listIncompleteSlots() iter.Seq[committee.Slot] {
+	c := r.View.Committee
 	allShards := committee.NewFullSet(c.Params.ShardCount)
-	for partition := range c.Params.PartitionCount {
-		for shard := range r.View.RoutingState.IncompleteSlots[partition].Intersect(allShards).All() {
-			if sources := c.GetSlot(partition, shard).Sources; len(sources) > 0 {
-				isSource[sources[0]] = true
+	return func(yield func(committee.Slot) bool) {
+		for partition := range c.Params.PartitionCount {
+			for shard := range r.View.RoutingState.IncompleteSlots[partition].Intersect(allShards).All() {
+				if !yield(c.GetSlot(partition, shard)) {
+					return
+				}
 			}
 		}
 	}
-	return 2*len(isSource) > len(c.Members)
+}
+
+// AreMostMembersSources reports whether over half of the members are the first source of an incomplete slot.
+func (r *Roles) AreMostMembersSources() bool {
+	isSource := map[committee.NodeID]bool{}
+	for slot := range r.listIncompleteSlots() {
+		if len(slot.Sources) > 0 {
+			isSource[slot.Sources[0]] = true
+		}
+	}
+	return 2*len(isSource) > len(r.View.Committee.Members)
+}
+
+// GetReceiverShare returns the share of the members that own an incomplete slot. It is 1 if the routing state does not
+// show that: at the start of an epoch, and while this node copies announced slots.
+func (r *Roles) GetReceiverShare() float64 {
+	if r.View.RoutingState.Epoch == 0 || slices.ContainsFunc(r.Partitions, func(own PartitionRoles) bool { return !own.Announced.IsEmpty() }) {
+		return 1
+	}
+	isReceiver := map[committee.NodeID]bool{}
+	for slot := range r.listIncompleteSlots() {
+		isReceiver[slot.Owner] = true
+	}
+	return float64(len(isReceiver)) / float64(len(r.View.Committee.Members))
 }
 
 // IsAnySlotRebuilt reports whether a running owner lacks data of a slot that no running source holds.
 func (r *Roles) IsAnySlotRebuilt() bool {
-	c, routingState := r.View.Committee, r.View.RoutingState
-	isRunning := func(node committee.NodeID) bool { return !routingState.IsDown(node) }
-	allShards := committee.NewFullSet(c.Params.ShardCount)
-	for partition := range c.Params.PartitionCount {
-		for shard := range routingState.IncompleteSlots[partition].Intersect(allShards).All() {
-			if slot := c.GetSlot(partition, shard); isRunning(slot.Owner) && !slices.ContainsFunc(slot.Sources, isRunning) {
-				return true
-			}
+	isRunning := func(node committee.NodeID) bool { return !r.View.RoutingState.IsDown(node) }
+	for slot := range r.listIncompleteSlots() {
+		if isRunning(slot.Owner) && !slices.ContainsFunc(slot.Sources, isRunning) {
+			return true
 		}
 	}
 	return false

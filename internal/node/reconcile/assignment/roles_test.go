@@ -44,6 +44,19 @@ func TestMostMembersAreSourcesOnlyAboveHalf(t *testing.T) {
 	require.False(t, areMostSources(0, 1, 2, 200), "advice is unsigned, and may name a shard that does not exist")
 }
 
+func TestReceiverShareIsOneUnlessTheRoutingStateShowsAllWork(t *testing.T) {
+	moved := committeetest.New(t, testParams, 8).AdvanceEpoch(
+		committeetest.MoveShards("n4", 0, 1), committeetest.MoveShards("n5", 2))
+	getShare := func(routingState membership.RoutingState) float64 {
+		return computeRoles(&membership.View{Committee: moved, RoutingState: routingState}, "n4", nil, getNoDelay).GetReceiverShare()
+	}
+	incomplete := map[int]committee.ShardSet{0: committee.NewShardSet(0, 1, 2)}
+	require.InDelta(t, 0.25, getShare(membership.RoutingState{Epoch: 2, IncompleteSlots: incomplete}), 0)
+	require.Zero(t, getShare(membership.RoutingState{Epoch: 2}))
+	require.InDelta(t, 1, getShare(membership.RoutingState{}), 0)
+	require.InDelta(t, 1, getShare(membership.RoutingState{Epoch: 2, NextOwners: map[int]map[int]committee.NodeID{0: {3: "n4"}}}), 0)
+}
+
 func TestStartDelayFollowsTheReceiversAndThePreviousEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := committeetest.New(t, testParams, 6)

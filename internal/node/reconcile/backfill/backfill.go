@@ -61,6 +61,8 @@ type Backfiller struct {
 	partitions []partitionState
 	// repairEpoch is the latest epoch in which a repair was queued.
 	repairEpoch uint64
+	// pacedRoles, unless nil, is the roles from which Pacer has its worker share.
+	pacedRoles *assignment.Roles
 	// forecastAt is when findLateSources last examined the sources.
 	forecastAt time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
@@ -142,6 +144,7 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	if len(b.queue.repairs) > 0 {
 		b.queue.risk.setView(current.View, current.GetAge())
 	}
+	b.updateWorkerShare(current)
 	admissionDelay := b.startRepairBatches(ctx, current.GetEpoch())
 	for _, from := range b.queue.sources {
 		for _, started := range b.queue.takeStreams(from) {
@@ -154,6 +157,18 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 		return time.Hour
 	}
 	return min(b.tickedAt.Add(tickInterval).Sub(now), cmp.Or(admissionDelay, tickInterval))
+}
+
+// updateWorkerShare raises the pacer's minimum rate only while pairs are missing, since all nodes may have its other
+// work. The caller holds b.mutex.
+func (b *Backfiller) updateWorkerShare(current *assignment.Roles) {
+	if len(b.queue.pairs) == 0 {
+		b.pacedRoles = nil
+		b.Pacer.SetWorkerShare(1)
+	} else if b.pacedRoles != current {
+		b.pacedRoles = current
+		b.Pacer.SetWorkerShare(current.GetReceiverShare())
+	}
 }
 
 // startRepairBatches starts the repairs that b.Pacer admits, one that renews claims, and those of blobs at risk, which

@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/node/reconcile/gc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -68,11 +69,10 @@ func (r *Releaser) confirmItems(
 		if !isFinal && item.Record != nil && (entry.Record == nil || *entry.Record != *item.Record) {
 			differing = append(differing, *item.Record)
 		}
-		if isUnknown, err := r.isUnknownOldRecord(current, source, item.Record); err != nil {
+		if isUnknown, err := r.isUnknownRecord(policy, item.Record); err != nil {
 			return reply, nil, err
 		} else if isUnknown {
-			reply.HasUnknownRecord = true
-			continue
+			reply.UnknownItems = append(reply.UnknownItems, index)
 		}
 		// Without a fresh index, a record that looks expired may have been extended.
 		isReleasable[index] = entry.GetShards().Has(request.Shard) || isFresh && !policy.IsRetained(entry.Record)
@@ -89,10 +89,9 @@ func (r *Releaser) confirmItems(
 	return reply, nil, r.Store.SyncForAcknowledgement()
 }
 
-// isUnknownOldRecord reports whether source is declared lost, and has offered a live record below the floor that the index
-// lacks. If every index was lost, that lack shows no deletion, and source may hold the only pairs. record may be nil.
-func (r *Releaser) isUnknownOldRecord(current *assignment.Roles, source committee.NodeID, record *blob.Record) (bool, error) {
-	if !current.IsLost(source) || !r.Collector.GetRetention(current).IsRetained(record) || !current.View.Committee.IsOld(record) {
+// isUnknownRecord reports whether record, which may be nil, is live, and the index has refused it and may have lost it.
+func (r *Releaser) isUnknownRecord(policy gc.Retention, record *blob.Record) (bool, error) {
+	if !policy.IsRetained(record) || !r.Store.MayHaveLost(record) {
 		return false, nil
 	}
 	return r.Store.IsNewRecord(*record)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -21,12 +22,12 @@ type offer struct {
 	request wire.ConfirmRequest
 	// isRefused has the blobs with an item that the owner did not confirm.
 	isRefused map[blob.ID]bool
-	// hasUnknownRecord is the union of wire.ConfirmReply.HasUnknownRecord.
-	hasUnknownRecord bool
+	// unknownRecords has the records of wire.ConfirmReply.UnknownItems.
+	unknownRecords map[blob.ID][]blob.Record
 }
 
 func newOffer(source *assignment.Node, c *committee.Committee, slot assignment.Slot) *offer {
-	return &offer{source, c, wire.ConfirmRequest{Partition: slot.Partition, Shard: slot.Shard}, map[blob.ID]bool{}, false}
+	return &offer{source, c, wire.ConfirmRequest{Partition: slot.Partition, Shard: slot.Shard}, map[blob.ID]bool{}, map[blob.ID][]blob.Record{}}
 }
 
 // addEntry offers the pair of entry once for each record that keeps it. The owner would otherwise collect the pair
@@ -73,10 +74,11 @@ func (o *offer) sendItems(ctx context.Context) error {
 	case len(reply.IsReleasable) != len(request.Items):
 		return fmt.Errorf("the owner answered %d of %d items", len(reply.IsReleasable), len(request.Items))
 	}
-	o.hasUnknownRecord = o.hasUnknownRecord || reply.HasUnknownRecord
 	for index, isReleasable := range reply.IsReleasable {
-		if !isReleasable {
-			o.isRefused[request.Items[index].ID] = true
+		if item := request.Items[index]; !isReleasable {
+			o.isRefused[item.ID] = true
+		} else if item.Record != nil && slices.Contains(reply.UnknownItems, index) {
+			o.unknownRecords[item.ID] = append(o.unknownRecords[item.ID], *item.Record)
 		}
 	}
 	return nil

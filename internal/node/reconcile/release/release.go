@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -36,8 +35,7 @@ type Config struct {
 // Releaser is both sides of a release: the source that asks, and the owner that confirms.
 type Releaser struct {
 	Config
-	workers          sync.WaitGroup
-	hasUnknownRecord atomic.Bool
+	workers sync.WaitGroup
 
 	// mutex guards the fields below. It is never held during I/O, and is acquired after a partition's lock.
 	mutex         sync.Mutex
@@ -63,9 +61,6 @@ func (r *Releaser) Run(ctx context.Context) {
 	r.RunLoop(ctx, nil, r.releaseSlots)
 	r.workers.Wait()
 }
-
-// HasUnknownRecord reports whether an owner has ever replied with wire.ConfirmReply.HasUnknownRecord.
-func (r *Releaser) HasUnknownRecord() bool { return r.hasUnknownRecord.Load() }
 
 func (r *Releaser) hasIndex(partition int) bool {
 	return r.Store.IsSynced(partition) || r.Store.GetRecordCount(partition) > 0

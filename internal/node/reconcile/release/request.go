@@ -39,6 +39,8 @@ type confirmedPair struct {
 	expiresAt int64
 	// digestPrefix is that of the records that the owner was shown.
 	digestPrefix [8]byte
+	// unknownRecords is those of them that the owner may have lost.
+	unknownRecords []blob.Record
 }
 
 // confirmedPage is the result of one request.
@@ -160,13 +162,10 @@ func (r *Releaser) requestConfirmation(
 	if err := offered.sendItems(ctx); err != nil {
 		return nil, err
 	}
-	if offered.hasUnknownRecord {
-		r.hasUnknownRecord.Store(true)
-	}
 	for _, entry := range entries {
 		if !offered.isRefused[entry.ID] {
 			pair, _ := entry.GetPair(slot.Shard)
-			candidate := confirmedPair{entry.ID, pair.UpdatedAt.UnixNano(), math.MinInt64, getDigestPrefix(entry)}
+			candidate := confirmedPair{entry.ID, pair.UpdatedAt.UnixNano(), math.MinInt64, getDigestPrefix(entry), offered.unknownRecords[entry.ID]}
 			if entry.Record != nil && !entry.Record.IsTombstone() {
 				candidate.expiresAt = entry.Record.ExpiresAt
 			}
@@ -185,11 +184,28 @@ func (r *Releaser) releasePage(ctx context.Context, epoch uint64, page confirmed
 	if page.pairs, err = r.renewConfirmations(ctx, current, page, current.GetEpoch() != epoch); err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(page.pairs, deletionBatchSize) {
-		if err := r.deletePairs(current.GetEpoch(), retentionCount, page.slot, batch); err != nil {
-			r.LogStoreFailure("cannot delete a pair", "partition", page.slot.Partition, "shard", page.slot.Shard, "error", err)
-			return err
+	deletePairs := func(pairs []confirmedPair) error {
+		for batch := range slices.Chunk(pairs, deletionBatchSize) {
+			if err := r.deletePairs(current.GetEpoch(), retentionCount, page.slot, batch); err != nil {
+				r.LogStoreFailure("cannot delete a pair", "partition", page.slot.Partition, "shard", page.slot.Shard, "error", err)
+				return err
+			}
 		}
+		return nil
+	}
+	var unknownRecords []blob.Record
+	for _, pair := range page.pairs {
+		unknownRecords = append(unknownRecords, pair.unknownRecords...)
+	}
+	if err := cmp.Or(
+		deletePairs(slices.DeleteFunc(slices.Clone(page.pairs), func(pair confirmedPair) bool { return len(pair.unknownRecords) > 0 })),
+		r.Collector.SetAsideRecords(ctx, page.slot.Partition, unknownRecords, committee.NewShardSet(page.slot.Shard), func(batch []blob.Record) error {
+			return deletePairs(slices.DeleteFunc(slices.Clone(page.pairs), func(pair confirmedPair) bool {
+				return !slices.ContainsFunc(batch, func(record blob.Record) bool { return record.ID == pair.id })
+			}))
+		}),
+	); err != nil {
+		return err
 	}
 	if page.isSlotConfirmed && !r.Store.GetHeldShards(page.slot.Partition).Has(page.slot.Shard) {
 		r.markReleased(epoch, page.slot)

@@ -22,6 +22,13 @@ func (n *Network) SetDelay(minimum, maximum time.Duration) {
 	n.updateState(func() { n.minDelay, n.maxDelay = minimum, max(minimum, maximum) })
 }
 
+// SetProxied makes sockets report no round-trip time, as if a TCP proxy on their own machine ended each connection.
+func (n *Network) SetProxied(isProxied bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isProxied = isProxied
+}
+
 // SetJitter adds a log-normal delay to every later write, whose p90 is 4.7 times median. GetRoundTrip omits it, as
 // TCP's minimum does.
 func (n *Network) SetJitter(median time.Duration) { n.updateState(func() { n.medianJitter = median }) }

@@ -31,6 +31,7 @@ type Network struct {
 	random             *rand.Rand
 	minDelay, maxDelay time.Duration
 	medianJitter       time.Duration
+	isProxied          bool
 	machines           map[string]*machine
 	partitions         map[[2]*machine]bool // sender, receiver
 	listeners          map[string]*listener

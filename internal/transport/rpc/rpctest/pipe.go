@@ -159,6 +159,9 @@ func (c *conn) GetRoundTrip() time.Duration {
 	n := c.input.from.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.isProxied {
+		return 0
+	}
 	return n.minDelay + n.maxDelay
 }
 

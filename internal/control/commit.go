@@ -1,0 +1,81 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/vanterra/gimbal/internal/base/codec"
+)
+
+// commitState lets edit modify a copy of the current snapshot, stores the result and then publishes it.
+// edit runs without the mutex. No other commit intervenes, except inside runPlanner. A store failure ends the term.
+func (l *leaderState) commitState(edit func(next *snapshot) error) error {
+	l.editSemaphore <- struct{}{}
+	defer func() { <-l.editSemaphore }()
+	return l.commitPolicy(edit)
+}
+
+// runPlanner lets calls of commitPolicy proceed during plan, which takes up to a minute in the largest clusters, and
+// then copies their changes into next. Only an edit of commitState may call it, and neither that edit so far nor plan
+// may modify the policy.
+func (l *leaderState) runPlanner(next *snapshot, plan func() error) error {
+	err := func() error {
+		<-l.commitSemaphore
+		defer func() { l.commitSemaphore <- struct{}{} }()
+		return plan()
+	}()
+	if l.ctx.Err() != nil {
+		return errNotLeader
+	}
+	current := l.getSnapshot().clone()
+	next.policy, next.documents.Policy, next.Restrictions = current.policy, current.documents.Policy, current.Restrictions
+	next.revision, next.sequence = current.revision, current.sequence
+	return err
+}
+
+// commitPolicy is commitState for an edit of only the policy and the restrictions. It does not wait for runPlanner.
+func (l *leaderState) commitPolicy(edit func(next *snapshot) error) error {
+	l.commitSemaphore <- struct{}{}
+	defer func() { <-l.commitSemaphore }()
+	if l.ctx.Err() != nil {
+		return errNotLeader
+	}
+	next := l.getSnapshot().clone()
+	if err := edit(next); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	previous := l.current
+	isEpochCheckpointed := l.replication.checkpointed != nil && l.replication.checkpointed.committee == previous.committee
+	l.mutex.Unlock()
+
+	l.editor.publishAdmins(next)
+	next.signCheckpoint(l.config.ClusterKey)
+	isUnchanged := next.checkpointHash == previous.checkpointHash && bytes.Equal(next.documents.Policy, previous.documents.Policy)
+	if isUnchanged && next.isRecovered == previous.isRecovered {
+		return nil
+	}
+	// During recovery the revision stays that of the newest checkpoint found.
+	if next.isRecovered {
+		if isEpochCheckpointed && next.committee == previous.committee {
+			next.PreviousReplicas = nil
+		}
+		next.revision++
+		next.signCheckpoint(l.config.ClusterKey)
+	}
+
+	ctx, cancel := context.WithTimeout(l.ctx, storeTimeout)
+	defer cancel()
+	version, err := l.config.StateStore.CompareAndSwap(ctx, l.storeVersion, codec.Marshal(next.documents))
+	if err != nil {
+		err = fmt.Errorf("%w: store the state: %w", ErrUnavailable, err)
+		l.cancel(err)
+		return err
+	}
+	l.storeVersion, next.policyHistory = version, previous.policyHistory.WithPolicy(next.documents.Policy)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.publishLocked(next)
+	return nil
+}

@@ -1,0 +1,54 @@
+package gc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/node/store"
+)
+
+// SetAsideRecords calls remove for batches of records, which are live records of partition that the synced indexes lack
+// and may have lost. Nothing then tells a saved blob from a deleted or forged one. So it first copies each batch to lost+found, with
+// its pairs of shards (invariant I10). A batch has all records of its blobs. The caller holds no lock.
+func (c *Collector) SetAsideRecords(
+	ctx context.Context, partition int, records []blob.Record, shards committee.ShardSet, remove func([]blob.Record) error,
+) error {
+	slices.SortFunc(records, func(a, b blob.Record) int { return blob.CompareIDs(a.ID, b.ID) })
+	for len(records) > 0 {
+		header, batchSize := store.ArchiveHeader{Partition: partition}, 0
+		var entries []store.Entry
+		for batchSize < len(records) && !c.Store.IsArchiveFull(entries) {
+			start := batchSize
+			for batchSize < len(records) && records[batchSize].ID == records[start].ID {
+				batchSize++
+			}
+			entry, err := c.Store.GetEntry(records[start].ID)
+			if err != nil {
+				return err
+			}
+			entry.Pairs = slices.DeleteFunc(slices.Clone(c.Store.IncludeUnreadablePairs(entry).Pairs), func(pair store.Pair) bool { return !shards.Has(pair.Shard) })
+			if len(entry.Pairs) > 0 {
+				entries, header.Records = append(entries, entry), append(header.Records, records[start:batchSize]...)
+			}
+		}
+		if len(entries) > 0 {
+			// The others were refuted for their retired key, and an import would not check that again.
+			header.Records = slices.DeleteFunc(header.Records, func(record blob.Record) bool { return !c.GetRoles().View.Committee.IsOld(&record) })
+			var err error
+			if header.Marker, err = c.Store.GetLastMarker(partition); err == nil {
+				err = c.Store.WriteArchive(ctx, header, entries)
+			}
+			if err != nil {
+				c.LogStoreFailure("cannot set aside blobs that the other shards lack", "partition", partition, "error", err)
+				return err
+			}
+		}
+		if err := remove(records[:batchSize]); err != nil {
+			return err
+		}
+		records = records[batchSize:]
+	}
+	return nil
+}
