@@ -44,7 +44,9 @@ type edgeGroup struct {
 
 	policy           membership.Policy
 	isControllerDown atomic.Bool
-	contentOffset    int
+	// isFirstGatewayIsolated makes Config.ReachesShards of the gateway with index 0 return false.
+	isFirstGatewayIsolated atomic.Bool
+	contentOffset          int
 	// getCallDelay, if set, returns how long a gateway leaves a call unanswered.
 	getCallDelay atomic.Pointer[func(gatewayID string) time.Duration]
 	// rewritePart, if set, changes the replies of every gateway.
@@ -96,6 +98,7 @@ func (g *edgeGroup) addGateway(id string) {
 	agent.ConfirmPolicy()
 	config := g.gatewayConfig
 	config.Agent, config.Authorizer, config.Issuers = agent, agent, agent
+	config.ReachesShards = func() bool { return id != getGatewayID(0) || !g.isFirstGatewayIsolated.Load() }
 	member := g.startGateway(g.t, config)
 	g.gateways = append(g.gateways, member)
 	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})

@@ -70,12 +70,12 @@ func TestOverloadResetsNoStreamOfAnEdge(t *testing.T) {
 }
 
 func TestEdgeAvoidsAGatewayThatMissesTheShardsOrIsDraining(t *testing.T) {
-	for name, impair := range map[string]func(*Gateway){
-		"misses shards": func(g *Gateway) { g.config.ReachesShards = func() bool { return false } },
-		"draining":      (*Gateway).Drain,
+	for name, impair := range map[string]func(*edgeGroup){
+		"misses shards": func(g *edgeGroup) { g.isFirstGatewayIsolated.Store(true) },
+		"draining":      func(g *edgeGroup) { g.gateways[0].gateway.Drain() },
 	} {
 		runEdgeGroup(t, 2, localRoundTrip, func(t *testing.T, g *edgeGroup) {
-			impair(g.gateways[0].gateway)
+			impair(g)
 			time.Sleep(30 * time.Second)
 			b := g.addOwnedBlob(100)
 			g.readThroughEdge(b)

@@ -24,7 +24,7 @@ type priorityLink struct {
 // limitByPriority makes the fetches of h share a priorityLink until ctx ends.
 func (h *harness) limitByPriority(ctx context.Context, bytesPerSecond int) {
 	link := &priorityLink{waiting: map[*download.Request]chan struct{}{}}
-	h.bytesPerSecond, h.beforeFetch = 1e12, func(ctx context.Context, request download.Request) error {
+	beforeFetch := func(ctx context.Context, request download.Request) error {
 		var size int64
 		h.editState(func() { size = h.records[request.ID].Size })
 		if request.Record == nil && size > fetch.MaxBufferedSize {
@@ -33,6 +33,7 @@ func (h *harness) limitByPriority(ctx context.Context, bytesPerSecond int) {
 		request.StripeCount = min(request.StripeCount, int(size+testStripeSize-1)/testStripeSize)
 		return link.sendStripes(ctx, request)
 	}
+	h.editState(func() { h.bytesPerSecond, h.beforeFetch = 1e12, beforeFetch })
 	go func() {
 		for turn := 0; wait.Sleep(ctx, testStripeSize*time.Second/time.Duration(bytesPerSecond)); turn++ {
 			link.finishStripe(turn%10 == 0)

@@ -59,7 +59,7 @@ func TestS3AbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
 		isHeld, release := s.proxy.holdNextWrite(t, pathSuffix)
 		connection := s.server.sendBytes(t, encodeRequest(t, request))
 		<-isHeld
-		require.NoError(t, connection.Close())
+		closeSocket(t, connection)
 		sendLater()
 		s.server.waitForLogLine(t, "msg=request", release)
 		s.server.waitUntilCollected(t)
@@ -174,7 +174,7 @@ func (s s3Setup) abandonWhileStopped(t *testing.T, request *http.Request) {
 	require.NoError(t, s.server.process.command.Process.Signal(syscall.SIGSTOP))
 	defer s.server.process.command.Process.Signal(syscall.SIGCONT) //nolint:errcheck // A failure times out.
 	s.server.waitUntilStopped(t)
-	require.NoError(t, s.server.sendBytes(t, encodeRequest(t, request)).Close())
+	closeSocket(t, s.server.sendBytes(t, encodeRequest(t, request)))
 }
 
 // waitUntilStopped returns once SIGSTOP has taken effect.

@@ -41,7 +41,7 @@ func TestS3ChangeThatIsAbandonedBeforeItsTransactionFails(t *testing.T) {
 				connection := s.server.sendBytes(t, encodeRequest(t, s.signRequest(t, change.method, change.target, "")))
 				_, err = io.ReadFull(connection, make([]byte, len("HT")))
 				require.NoError(t, err)
-				require.NoError(t, connection.Close())
+				closeSocket(t, connection)
 			})
 			s.sendSigned(t, http.MethodGet, change.target, "").requireStatus(t, change.expectedStatus)
 		})

@@ -86,6 +86,14 @@ func (s *s3Server) sendBytes(t *testing.T, content []byte) *net.TCPConn {
 	return connection.(*net.TCPConn)
 }
 
+// closeSocket shuts connection down before it closes the descriptor. A child process of a parallel test holds a duplicate of
+// that descriptor from fork to exec, so after Close alone the socket can still acknowledge data.
+func closeSocket(t *testing.T, connection *net.TCPConn) {
+	require.NoError(t, connection.CloseRead())
+	require.NoError(t, connection.CloseWrite())
+	require.NoError(t, connection.Close())
+}
+
 func receiveResponse(t *testing.T, connection net.Conn) httpResponse {
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	require.NoError(t, err)

@@ -96,7 +96,9 @@ func TestGatewayThatIsShortOfCPUTimeKeepsAskingForCopies(t *testing.T) {
 				time.Sleep(time.Second)
 				f := newFetch(t.Context(), c.downloader, request, nil)
 				for _, member := range f.placement.peers {
+					member.node.mutex.Lock()
 					member.node.latency = latency
+					member.node.mutex.Unlock()
 				}
 				f.updateStats()
 				f.close()
