@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Stores and serves immutable blobs that are named by their BLAKE3 hash. Every path also answers CORS
-    preflight requests, and every GET also works as HEAD. docs/limits.md and docs/known-issues.md list the exceptions to this description.
+    preflight requests, and every GET also works as HEAD. docs/limits.md and the known issues in README.md list the exceptions to this description.
   license: {name: Apache-2.0}
 paths:
   /v1/blobs:

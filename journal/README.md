@@ -1,7 +1,7 @@
 # Journal
 
 Why Gimbal is built as it is: each entry has the problem, the options tried with their numbers, and the choice. Entries describe the
-code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [known issues](../docs/known-issues.md).
+code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [known issues](../README.md#known-issues).
 
 ## Design
 

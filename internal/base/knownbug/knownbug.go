@@ -39,7 +39,7 @@ func ExpectFailure(t *testing.T, bugNumber int) {
 	for range maxRunCount {
 		skipUnlessChildPasses(t, bugNumber)
 	}
-	t.Fatalf("bug %d did not occur in %d runs: if it is fixed, remove ExpectFailure and the bug's row in docs/known-issues.md",
+	t.Fatalf("bug %d did not occur in %d runs: if it is fixed, remove ExpectFailure and the bug's line in README.md",
 		bugNumber, maxRunCount)
 }
 
