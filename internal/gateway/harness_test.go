@@ -61,7 +61,9 @@ type fakeCluster struct {
 	isOutageConfirmed bool
 	hasLeaderContact  bool
 	// beforeFetch, if set, may delay or fail a call.
-	beforeFetch  func(context.Context, download.Request) error
+	beforeFetch func(context.Context, download.Request) error
+	// afterStripes, if set, decides a call that has delivered its record and its stripes.
+	afterStripes func(context.Context) error
 	callCount    int
 	fetchedBytes int
 }
@@ -91,6 +93,9 @@ func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink 
 		request.ID = blob.ID{}
 	}
 	err := c.fetchStripes(ctx, request, sink)
+	if err == nil && c.afterStripes != nil {
+		err = c.afterStripes(ctx)
+	}
 	return liveness.Result{Record: record, ExpiresAt: record.ExpiresAt, IsPrivate: owner != ""}, err
 }
 

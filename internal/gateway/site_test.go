@@ -160,6 +160,7 @@ func (c leasedCopy) Fetch(ctx context.Context, request fetch.Request, sink downl
 	result, err := c.cluster.Fetch(ctx, request.Request, sink)
 	if result.IsPrivate {
 		result.Record.Reference = *c.reference
+		result.Record = c.cluster.keys.SignRecord(result.Record)
 	}
 	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: c.cluster.keys.Committee.Epoch}, err
 }

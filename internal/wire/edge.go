@@ -103,25 +103,13 @@ type TicketReply struct {
 // EdgeReadPart is the header of a part of the reply to an EdgeReadRequest. One with a payload is a stripe.
 type EdgeReadPart struct {
 	FillPart
-	Decision *ReadDecision `cbor:"10,keyasint,omitempty"`
-	Failure  ReadFailure   `cbor:"11,keyasint,omitempty"`
+	Failure ReadFailure `cbor:"11,keyasint,omitempty"`
 	// IsStalled says that no node answers the gateway at present. The reply continues.
 	IsStalled bool `cbor:"12,keyasint,omitempty"`
 	// IsLookup and IsDeferred pass on the calls of download.Sink with these names. One of them also says that the fetch
 	// waits for admission, before and after the record. The reply continues.
 	IsLookup   bool `cbor:"13,keyasint,omitempty"`
 	IsDeferred bool `cbor:"14,keyasint,omitempty"`
-}
-
-// ReadDecision allows the audience of an EdgeReadRequest to read the blob.
-type ReadDecision struct {
-	// ExpiresAt and IsPrivate are those of the liveness result.
-	ExpiresAt int64 `cbor:"1,keyasint"`
-	IsPrivate bool  `cbor:"2,keyasint,omitempty"`
-	// Age is how long before the arrival of the request the check began.
-	Age time.Duration `cbor:"3,keyasint,omitempty"`
-	// LeaseEpoch, unless 0, is the epoch of a lease.Lease with this expiry and visibility.
-	LeaseEpoch uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // ReadFailure says why a gateway has not served an EdgeReadRequest.

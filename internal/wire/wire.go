@@ -28,7 +28,6 @@ const (
 	MethodGetProgress
 	MethodConfirm
 	MethodGetGroups
-	MethodFill
 )
 
 // Limits that a node enforces on requests.

@@ -83,14 +83,12 @@ type readEvent struct {
 type attempt struct {
 	*call
 	decoder         fetch.FillDecoder
-	result          *cache.Result // nil until the decision
 	nodeWait        time.Duration
 	progressTime    time.Time
 	fault           hedgeCause // "" until it has one
 	isOpen          bool
 	connectionIndex int
-	// epoch is the edge's at the start. It limits the lease, so that the revocation of the gateway ends that.
-	epoch uint64
+	epoch           uint64 // the edge's at the start
 }
 
 // AllowInline lets the read that creates a fetch run it.
@@ -166,7 +164,7 @@ func (r *read) waitForEnd(ctx context.Context, isInline bool) (cache.Result, err
 func (r *read) finishRead(winner *attempt, err error) (result cache.Result, _ error) {
 	if r.timer.Stop(); winner != nil {
 		r.recordOutcome(winner)
-		result = *winner.result
+		result = *winner.decoder.Result
 	}
 	for _, a := range r.attempts {
 		r.closeAttempt(a)
@@ -262,7 +260,7 @@ func (r *read) checkProgress(now time.Time) {
 }
 
 // isWaitingForNodes reports whether the gateway has a miss. A hedge would be a second one, on the same nodes and cores.
-func (a *attempt) isWaitingForNodes() bool { return a.isAcknowledged.Load() && a.result == nil }
+func (a *attempt) isWaitingForNodes() bool { return a.isAcknowledged.Load() && a.decoder.Result == nil }
 
 // isSlow compares a with its substitute, so a backlog at the nodes, which delays all gateways, causes no hedges.
 func (r *read) isSlow(a *attempt, now time.Time) bool {
@@ -322,7 +320,7 @@ func (r *read) acceptEvent(received *readEvent) (winner *attempt, finalError err
 	cause, err := causeUnreachable, cmp.Or(received.err, errIncompleteReply)
 	if !received.isDone {
 		if cause, err = r.acceptPart(a, received); err == nil {
-			if a.result != nil && r.nextStripe >= r.endStripe {
+			if a.decoder.Result != nil && r.nextStripe >= r.endStripe {
 				return a, nil
 			}
 			return nil, nil
@@ -363,14 +361,10 @@ func (r *read) acceptPart(a *attempt, received *readEvent) (cause hedgeCause, er
 	case a.decoder.Record == nil:
 		err = errors.New("the reply has no record")
 	case header.Decision != nil:
-		decision := header.Decision
 		if a.fault == causeStalled {
 			a.fault = ""
 		}
-		a.nodeWait, a.result = header.Wait, &cache.Result{
-			Result:    liveness.Result{Record: *a.decoder.Record, ExpiresAt: decision.ExpiresAt, IsPrivate: decision.IsPrivate},
-			CheckTime: a.sendTime.Add(-max(decision.Age, 0)), LeaseEpoch: min(decision.LeaseEpoch, a.epoch),
-		}
+		a.nodeWait, err = header.Wait, a.decoder.AcceptDecision(header.Decision, r.config.Agent.GetCommittee(), a.sendTime, a.epoch)
 	default:
 		if err = a.decoder.AcceptStripe(header.Proof, &received.part); err == nil {
 			r.nextStripe = max(r.nextStripe, a.decoder.Request.FirstStripe+a.decoder.ReceivedCount)

@@ -56,26 +56,21 @@ func (s *Fetcher) ServeEdgeRead(
 	if err != nil {
 		return r.Trace, err
 	}
-	leaseEpoch := r.result.LeaseEpoch
 	// The lease is optional, so it leaves half of the remaining time to the reply.
 	leaseTimeout := min(request.LeaseTimeout, maxLeaseTimeout, (request.Timeout-time.Since(arrivalTime))/2)
-	if leaseEpoch == 0 && leaseTimeout > 0 && s.config.ObtainLeaseEpoch != nil {
+	if r.result.LeaseEpoch == 0 && leaseTimeout > 0 && s.config.ObtainLeaseEpoch != nil {
 		leaseCtx, cancel := context.WithTimeout(ctx, leaseTimeout)
-		leaseEpoch = s.config.ObtainLeaseEpoch(leaseCtx, r.result)
+		r.result.LeaseEpoch = s.config.ObtainLeaseEpoch(leaseCtx, r.result)
 		cancel()
 	}
 	if r.result.IsPrivate && sentRecord.Reference != r.result.Record.Reference {
-		leaseEpoch = 0 // The edge would take it for a lease on sentRecord: see GetLeasedReference.
+		r.result.LeaseEpoch = 0 // An edge of d74b435e would take it for a lease on sentRecord.
 	}
-	decision := wire.EdgeReadPart{Decision: &wire.ReadDecision{
-		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: leaseEpoch,
-		Age: max(wait.GetAge(r.result.CheckTime)-time.Since(arrivalTime), 0),
-	}}
-	decision.Wait = r.Trace.Admission + r.Trace.Fetch
+	decision := wire.FillPart{Decision: r.buildDecision(sentRecord), Wait: r.Trace.Admission + r.Trace.Fetch}
 	if err := call.Send(codec.Marshal(decision)); err != nil {
 		return r.Trace, err
 	}
-	err = r.sendStripes(call, 0)
+	err = r.sendStripes(call, new(time.Duration))
 	return r.Trace, err
 }
 

@@ -70,7 +70,6 @@ type fetch struct {
 	startTime         time.Time // zero until admission
 	subscriptionCount int
 	record            *blob.Record
-	isRecordCopied    bool // the attempt has supplied record
 	isLookupRunning   bool
 	// stripes has a reference, or nil, for each requested stripe. It may have more than a run that has shrunk.
 	stripes     []*cache.Entry
@@ -224,7 +223,7 @@ func (k sink) OnRecord(record blob.Record) (neededCount int) {
 		if f.request.MayShrink && record.Size > MaxBufferedSize {
 			f.run.count, f.isStreamed = min(f.run.count, 1), true
 		}
-		f.record, f.isRecordCopied = &record, k.isCopy
+		f.record = &record
 		close(f.hasRecord)
 		f.fetcher.limiter.SetCost(&f.ticket, f.getCost(f.record))
 	}

@@ -1,16 +1,21 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// FillDecoder verifies the record and the stripes that another process sends for Request, and passes them to Sink.
+// FillDecoder verifies the reply of another process to Request. It passes the record and the stripes to Sink.
 type FillDecoder struct {
 	Request download.Request
 	Params  blob.Params
@@ -20,6 +25,8 @@ type FillDecoder struct {
 	NeededCount int
 	// ReceivedCount counts the stripes that AcceptStripe has passed on.
 	ReceivedCount int
+	// Result is nil until AcceptDecision. Nothing else in a reply allows a read.
+	Result *cache.Result
 
 	verifier *blob.StripeVerifier // from the last proof in the reply
 }
@@ -41,6 +48,28 @@ func (d *FillDecoder) AcceptRecord(record *blob.Record, current *committee.Commi
 		}
 	}
 	d.Record, d.NeededCount = record, d.Sink.OnRecord(*record)
+	return nil
+}
+
+// AcceptDecision sets Result. The request was sent at sendTime in sendEpoch. That epoch limits the lease, which with a later
+// one would outlive the revocation of the blob or the sender.
+func (d *FillDecoder) AcceptDecision(decision *wire.ReadDecision, current *committee.Committee, sendTime time.Time, sendEpoch uint64) error {
+	if d.Record == nil {
+		return errors.New("the reply has a decision before its record")
+	}
+	record := cmp.Or(decision.Record, d.Record)
+	if record.ID != d.Record.ID || record.Size != d.Record.Size {
+		return fmt.Errorf("the decision is for %d bytes of blob %s, expected %d of %s", record.Size, record.ID, d.Record.Size, d.Record.ID)
+	}
+	if decision.Record != nil {
+		if err := current.VerifyRecord(*record); err != nil {
+			return err
+		}
+	}
+	d.Result = &cache.Result{
+		Result:    liveness.Result{Record: *record, ExpiresAt: decision.ExpiresAt, IsPrivate: decision.IsPrivate},
+		CheckTime: sendTime.Add(-max(decision.Age, 0)), LeaseEpoch: min(decision.LeaseEpoch, sendEpoch),
+	}
 	return nil
 }
 

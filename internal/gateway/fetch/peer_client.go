@@ -11,7 +11,6 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
-	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -19,14 +18,16 @@ import (
 // maxFillIdleTime bounds the stall of a fill whose peer answers only probes.
 const maxFillIdleTime = 3 * time.Second
 
+// fillHeaderCount counts the parts after the acknowledgement that are no stripe: the record and the decision.
+const fillHeaderCount = 2
+
 var errFillDeclined = errors.New("the peer declined the fill")
 
 // fill is one request to a peer.
 type fill struct {
-	peer     *peer
-	request  Request
-	sendTime time.Time
-	// sendEpoch limits the lease, which with a later epoch would outlive the revocation of the blob or the peer.
+	peer      *peer
+	request   Request
+	sendTime  time.Time
 	sendEpoch uint64
 	call      *rpc.PendingCall
 	parts     chan *fillPart // those after the acknowledgement; closed after err is set
@@ -38,7 +39,6 @@ type fill struct {
 	// These fields belong to the goroutine of Fetch, and then to that of its Continuation.
 	ticker       *time.Ticker
 	progressTime time.Time
-	result       cache.Result
 	decoder      FillDecoder
 	peerWait     time.Duration // for the nodes
 }
@@ -98,7 +98,7 @@ func (p *peer) runFill(ctx context.Context, request Request, sink download.Sink,
 	f := &fill{peer: p, request: request, sendTime: now, progressTime: now, ticker: time.NewTicker(request.SilenceTimeout)}
 	f.sendEpoch = p.config.GetView().Committee.Epoch
 	f.decoder = FillDecoder{Request: request.Request, Params: request.Params, Sink: sink}
-	f.parts, f.signal = make(chan *fillPart, 1+request.StripeCount), make(chan struct{}, 1)
+	f.parts, f.signal = make(chan *fillPart, fillHeaderCount+request.StripeCount), make(chan struct{}, 1)
 	p.silenceTime.CompareAndSwap(nil, &f.sendTime)
 	f.call = p.config.Endpoint.StartInline(p.target, rpc.Request{
 		Method: wire.MethodFill, Class: request.Class, Priority: request.StartTime.UnixNano(),
@@ -154,7 +154,10 @@ func (f *fill) finish(ctx context.Context, err error) (cache.Result, error) {
 	if !isAcknowledged { // Only the end of another call can end the silence now.
 		p.sendProbe()
 	}
-	return f.result, err
+	if err != nil {
+		return cache.Result{}, err
+	}
+	return *f.decoder.Result, nil
 }
 
 // getIdleLimit leaves a quarter of the fill's time to a fetch from the nodes, unless that would not suffice.
@@ -187,8 +190,8 @@ func (f *fill) acceptParts() (isDone bool, err error) {
 		select {
 		case received, isOpen := <-f.parts:
 			if !isOpen {
-				if f.err == nil && (f.decoder.Record == nil || f.decoder.ReceivedCount < f.decoder.NeededCount) {
-					return true, fmt.Errorf("the reply ended after %d stripes", f.decoder.ReceivedCount)
+				if f.err == nil && (f.decoder.Result == nil || f.decoder.ReceivedCount < f.decoder.NeededCount) {
+					return true, fmt.Errorf("the reply ended after %d of %d stripes, or without a decision", f.decoder.ReceivedCount, f.decoder.NeededCount)
 				}
 				return true, f.err
 			}
@@ -210,26 +213,22 @@ func (f *fill) acceptPart(received *fillPart) error {
 		return received.err
 	case header.IsDeclined:
 		return errFillDeclined
-	case f.decoder.Record == nil:
-		return f.acceptRecord(header)
+	case header.Record != nil:
+		return f.decoder.AcceptRecord(header.Record, f.peer.config.GetView().Committee)
+	case header.Decision != nil:
+		return f.acceptDecision(header.Decision)
 	default:
 		return f.decoder.AcceptStripe(header.Proof, &received.part)
 	}
 }
 
-// acceptRecord takes a public record, with the age of its check and any lease.
-func (f *fill) acceptRecord(header *wire.FillPart) error {
-	record, age, current := header.Record, header.Age, f.peer.config.GetView().Committee
-	if record == nil {
-		return errors.New("the reply has no record")
+// acceptDecision takes only a public decision that is still valid.
+func (f *fill) acceptDecision(decision *wire.ReadDecision) error {
+	if err := f.decoder.AcceptDecision(decision, f.peer.config.GetView().Committee, f.sendTime, f.sendEpoch); err != nil {
+		return err
 	}
-	if record.ID != f.request.ID || !record.IsLive(f.peer.now()) || !record.IsVisibleTo("") ||
-		age < 0 || age >= MaxResultAge {
-		return fmt.Errorf("%w: the record of blob %s, checked %s ago, allows no read", errFillDeclined, record.ID, age)
+	if result := f.decoder.Result; result.IsPrivate || !result.Record.IsVisibleTo("") || result.IsExpired(f.peer.now()) || decision.Age >= MaxResultAge {
+		return fmt.Errorf("%w: the decision on blob %s, checked %s ago, allows no public read", errFillDeclined, f.request.ID, decision.Age)
 	}
-	f.result = cache.Result{
-		Result: liveness.Result{Record: *record, ExpiresAt: record.ExpiresAt}, CheckTime: f.sendTime.Add(-age),
-		LeaseEpoch: min(header.LeaseEpoch, f.sendEpoch),
-	}
-	return f.decoder.AcceptRecord(record, current)
+	return nil
 }

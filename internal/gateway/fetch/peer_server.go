@@ -85,34 +85,33 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 	if err := r.obtainRecord(run); err != nil {
 		return err
 	}
-	result := r.result
-	if held := r.findFirstFetch(); result.CheckTime.IsZero() && held.fetch.isRecordCopied {
-		// The result of a whole copy is older than its fetch, which is about to end.
-		if err := r.waitForFetch(held, nil); err != nil {
-			return err
-		}
-		result = held.fetch.result
-	} else if result.CheckTime.IsZero() {
-		result.CheckTime = held.fetch.getStartTime()
-	}
 	waitTime := time.Since(startTime)
-	recordPart := wire.FillPart{Record: r.record, Age: wait.GetAge(result.CheckTime), Wait: waitTime}
-	if result.Record == *r.record && result.ExpiresAt == r.record.ExpiresAt {
-		recordPart.LeaseEpoch = result.LeaseEpoch
-	}
-	if err := call.Send(codec.Marshal(recordPart)); err != nil {
+	if err := call.Send(codec.Marshal(wire.FillPart{Record: r.record, Wait: waitTime})); err != nil {
 		return err
 	}
 	if err := r.requestFillStripes(run); err != nil {
 		return err
 	}
-	if err := r.sendStripes(call, waitTime); err != nil {
+	if err := r.sendStripes(call, &waitTime); err != nil {
 		return err
 	}
-	if err := r.waitForStripes(); err != nil || r.result.ExpiresAt >= r.record.ExpiresAt {
+	startTime = time.Now()
+	if err := r.waitForStripes(); err != nil {
 		return err
 	}
-	return errNotApplicable // The record that was sent allows more than the result.
+	return call.Send(codec.Marshal(wire.FillPart{Decision: r.buildDecision(r.record), Wait: waitTime + time.Since(startTime)}))
+}
+
+// buildDecision encodes the final result, for a reply that has sentRecord.
+func (r *Reader) buildDecision(sentRecord *blob.Record) *wire.ReadDecision {
+	decision := &wire.ReadDecision{
+		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: r.result.LeaseEpoch,
+		Age: max(wait.GetAge(r.result.CheckTime)-time.Since(r.request.ArrivalTime), 0),
+	}
+	if r.result.Record != *sentRecord {
+		decision.Record = &r.result.Record
+	}
+	return decision
 }
 
 // requestFillStripes follows obtainRecord. It requests the stripes of run that exist, or only the first of a stream.
@@ -125,8 +124,8 @@ func (r *Reader) requestFillStripes(run stripeRun) error {
 	return r.requestStripes(allStripes)
 }
 
-// sendStripes sends each stripe of requestFillStripes when it arrives. waitTime is the wait for the nodes so far.
-func (r *Reader) sendStripes(call *rpc.Call, waitTime time.Duration) error {
+// sendStripes sends each stripe of requestFillStripes when it arrives. It adds its wait for the nodes to waitTime.
+func (r *Reader) sendStripes(call *rpc.Call, waitTime *time.Duration) error {
 	var sentProof *blob.RangeProof
 	for _, h := range r.handles {
 		for index := h.first; index < min(h.getEnd(), r.runs[0].getEnd()); index++ {
@@ -141,10 +140,10 @@ func (r *Reader) sendStripes(call *rpc.Call, waitTime time.Duration) error {
 					if err := r.waitForFetch(h, added); err != nil || !wait.IsClosed(added) {
 						return cmp.Or(err, errForgedSize) // Without err, the fetch had a record with a smaller size.
 					}
-					waitTime += time.Since(startTime)
+					*waitTime += time.Since(startTime)
 				}
 			}
-			header := wire.FillPart{Wait: waitTime}
+			header := wire.FillPart{Wait: *waitTime}
 			if stripe.Proof != sentProof {
 				header.Proof, sentProof = stripe.Proof, stripe.Proof
 			}
