@@ -64,6 +64,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [S3: retention references and single-use grants](design/s3-grants.md)
 - [Cold S3 reads](design/s3-reads.md)
 - [Restoring, pruning and backing up the S3 catalog](design/s3-restore.md)
+- [Retried and late S3 writes](design/s3-retries.md)
 - [S3 behind browsers and caches](design/s3-web.md)
 - [The S3 front end](design/s3.md)
 - [Two defaults that were unsafe](design/safe-defaults.md)

@@ -39,6 +39,7 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 		return err
 	}
 	getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
+	getRequest(ctx).isSkipped = commit.IsSkipped
 	return b.committer.finishCommit(commit)
 }
 

@@ -3,6 +3,8 @@ package s3
 import (
 	"context"
 	"errors"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/versity/versitygw/auth"
@@ -37,7 +39,25 @@ func (b *backend) getWriteOrder(ctx context.Context) catalog.Order {
 	if r.Get("Authorization") != "" && r.Query("X-Amz-Signature") == "" { // A presigned URL is older than its request.
 		signedAt, _ = time.Parse("20060102T150405Z", r.Get("X-Amz-Date"))
 	}
-	return r.arrival.GetOrder(b.accounts.getAccessKey(getAccount(ctx)), signedAt)
+	order := r.arrival.GetOrder(b.accounts.getAccessKey(getAccount(ctx)), signedAt)
+	order.Invocation = parseInvocation(r.Get("Amz-Sdk-Invocation-Id"), r.Get("Amz-Sdk-Request"))
+	return order
+}
+
+// parseInvocation takes the headers Amz-Sdk-Invocation-Id and Amz-Sdk-Request, such as "attempt=2; max=3". It ignores invalid fields.
+func parseInvocation(id, fields string) catalog.Invocation {
+	invocation := catalog.Invocation{ID: strings.Clone(id)}
+	for field := range strings.SplitSeq(fields, ";") {
+		name, text, _ := strings.Cut(strings.TrimSpace(field), "=")
+		value, _ := strconv.ParseUint(text, 10, 16)
+		switch name {
+		case "attempt":
+			invocation.Attempt = uint16(value)
+		case "max":
+			invocation.MaxAttempts = uint16(value)
+		}
+	}
+	return invocation
 }
 
 // committer runs the steps of a write.

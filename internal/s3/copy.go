@@ -102,21 +102,6 @@ func isSelfCopy(copySource string, bucket *catalog.Bucket, key string) bool {
 	return sourceBucketName == bucket.Name && sourceKey == key
 }
 
-// maxCommitDelay exceeds the time from an object's ModifiedAt to its commit.
-const maxCommitDelay = time.Minute
-
-// checkCopyOrder refuses an overtaken copy whose source may have committed during the request. It cannot count as replaced by
-// an overwrite that precedes its source.
-func (b *backend) checkCopyOrder(ctx context.Context, bucket *catalog.Bucket, key string, write catalog.Write, source *catalog.Object) error {
-	if write.Check != nil || getRequest(ctx).RequestCtx().Time().Sub(source.ModifiedAt) > maxCommitDelay {
-		return nil
-	}
-	if isOvertaken, err := b.Catalog.IsOvertaken(b.ctx, bucket, key, write.Order); !isOvertaken {
-		return err
-	}
-	return catalog.ErrOvertaken
-}
-
 // CopyObject adds a reference to the source's blob. The copy keeps the source's ETag and parts.
 func (b *backend) CopyObject(
 	ctx context.Context, input s3response.CopyObjectInput,
@@ -135,6 +120,7 @@ func (b *backend) CopyObject(
 	var source *catalog.Object
 	write, isPublicRequested := catalog.Write{Order: b.getWriteOrder(ctx), Check: c.getCheck()}, object.IsPublic
 	if isOwnSource {
+		write.IsPublication = object.IsPublic && !object.FollowsBucket
 		write.Check = func(current *catalog.Object) error {
 			if current == nil || current.Reference != source.Reference || current.Grant != source.Grant {
 				return catalog.ErrObjectChanged
@@ -146,9 +132,6 @@ func (b *backend) CopyObject(
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	}, b.committer.assignReference(object, write.Order), func(source readableObject) error {
-		if err := b.checkCopyOrder(ctx, bucket, object.Key, write, source.Object); err != nil {
-			return err
-		}
 		// Tools rename an object, or change its headers, with a copy that names no ACL. That must not publish it.
 		if object.IsPublic = isPublicRequested && (source.IsPublic || !object.FollowsBucket); object.IsPublic {
 			if err := b.committer.checkPublishable(source.blobReader, source.BlobID); err != nil {

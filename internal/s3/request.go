@@ -35,7 +35,7 @@ type request struct {
 	fiber.Ctx
 	// arrival is set unless the request is a read or a preflight.
 	arrival catalog.Arrival
-	// isSkipped is set if the request succeeds without effect, because a later write has overtaken it.
+	// isSkipped is the IsSkipped of the request's commit.
 	isSkipped bool
 	// bucket is the latest that the request has looked up. versitygw asks for it several times.
 	bucket *catalog.Bucket

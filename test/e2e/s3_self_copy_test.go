@@ -19,17 +19,15 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 		"withdrawal": func(b s3Bucket) error { return b.setACL("key", privateACL) },
 		"deletion":   func(b s3Bucket) error { return b.deleteObject("key") },
 	} {
-		if name != "withdrawal" {
-			t.Run("multipart-"+name, func(t *testing.T) {
-				b, _ := s.createBucketWithObject(t, "multipart-"+name)
-				request := b.copyPartOntoOwnKey(t)
-				require.NoError(t, changeObject(b))
-				expected := b.getContentID(t, "key")
-				_, err := b.CompleteMultipartUpload(b.ctx, request)
-				require.Equal(t, "OperationAborted", getErrorCode(err))
-				require.Equal(t, expected, b.getContentID(t, "key"))
-			})
-		}
+		t.Run("multipart-"+name, func(t *testing.T) {
+			b, _ := s.createBucketWithObject(t, "multipart-"+name)
+			request := b.copyPartOntoOwnKey(t)
+			require.NoError(t, changeObject(b))
+			expected := b.getContentID(t, "key")
+			_, err := b.CompleteMultipartUpload(b.ctx, request)
+			require.Equal(t, "OperationAborted", getErrorCode(err))
+			require.Equal(t, expected, b.getContentID(t, "key"))
+		})
 		t.Run(name, func(t *testing.T) {
 			b := createS3Bucket(t, s.server.url, s.alice, name, "public-read")
 			require.NoError(t, b.putObject("key", []byte(name)))
@@ -69,9 +67,9 @@ func TestS3SelfCopyUndoesNoConcurrentChange(t *testing.T) {
 		<-isHeld
 		require.NoError(t, b.setACL("key", privateACL))
 		release()
-		require.Equal(t, "ServiceUnavailable", getErrorCode(<-result))
+		require.Equal(t, "OperationAborted", getErrorCode(<-result))
 		_, err := b.CompleteMultipartUpload(b.ctx, request)
-		require.NoError(t, err)
+		require.Equal(t, "OperationAborted", getErrorCode(err))
 		s.byKey.sendRequest(t, http.MethodGet, "/multipart/key", nil).requireStatus(t, http.StatusForbidden)
 	})
 }

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -53,17 +55,16 @@ func TestS3WriteAbandonedBehindAProxyDoesNotUndoALaterOne(t *testing.T) {
 			later := []byte("later than " + request.Method + request.URL.String() + strconv.FormatInt(request.ContentLength, 10))
 			finishAbandoned := s.abandonBehindProxy(t, request)
 			require.NoError(t, b.putObject("key", later))
-			require.Equal(t, http.StatusOK, finishAbandoned())
+			require.Equal(t, http.StatusServiceUnavailable, finishAbandoned())
 			s.server.waitUntilCollected(t)
 			require.Equal(t, computeID(later), b.getContentID(t, "key"))
 		}
 		s.waitUntilPrivateByID(t, "abandoned")
-		require.Regexp(t, "operation=s3_PutObject .*blob_id="+computeID([]byte("abandoned"))+" .*is_skipped=true", s.server.process.getOutput())
 
-		for condition, expectedStatus := range map[string]int{"": http.StatusOK, "*": http.StatusServiceUnavailable} {
+		for _, condition := range []string{"", "*"} {
 			finishAbandoned := s.abandonBehindProxy(t, s.signRequest(t, http.MethodPut, "/bucket/absent", "abandoned", "If-None-Match", condition))
 			require.NoError(t, b.deleteObject("absent"))
-			require.Equal(t, expectedStatus, finishAbandoned())
+			require.Equal(t, http.StatusServiceUnavailable, finishAbandoned())
 			require.Equal(t, "NoSuchKey", b.getContentID(t, "absent"))
 		}
 	})
@@ -100,7 +101,7 @@ func TestS3WriteThatArrivesAfterALaterOneOfItsAccessKeyIsRefused(t *testing.T) {
 	}
 	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key").requireStatus(t, http.StatusServiceUnavailable)
 	sendDated(-5*time.Minute, http.MethodDelete, "/bucket/key").requireStatus(t, http.StatusServiceUnavailable)
-	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key?acl", "X-Amz-Acl", "public-read").requireStatus(t, http.StatusConflict)
+	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key?acl", "X-Amz-Acl", "public-read").requireStatus(t, http.StatusServiceUnavailable)
 	requireUnchanged()
 	// A fast clock locks nobody out, and the dates of another access key are not compared.
 	sendDated(5*time.Minute, http.MethodPut, "/bucket/key").requireStatus(t, http.StatusOK)
@@ -158,10 +159,15 @@ func TestS3ConcurrentOverwritesSucceedAndLeaveOneReference(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "")
 	var writers errgroup.Group
 	var contentIDs []string
-	for index := range 8 {
+	const writerCount = 8
+	for index := range writerCount {
 		content := []byte(strconv.Itoa(index))
 		contentIDs = append(contentIDs, computeID(content))
-		writers.Go(func() error { return b.putObject("key", content) })
+		writers.Go(func() error {
+			// Only a success can overtake an attempt, so one of writerCount attempts succeeds.
+			_, err := b.PutObject(b.ctx, &s3.PutObjectInput{Bucket: b.name, Key: new("key"), Body: bytes.NewReader(content)}, withAttempts(writerCount))
+			return err
+		})
 	}
 	require.NoError(t, writers.Wait())
 	s.server.waitUntilCollected(t)
@@ -180,6 +186,6 @@ func TestS3UploadDoesNotReplaceAWriteThatBeginsAndEndsDuringItsBody(t *testing.T
 	require.NoError(t, b.putObject("key", []byte("other")))
 	_, err := connection.Write(request[len(request)-1:])
 	require.NoError(t, err)
-	receiveResponse(t, connection).requireStatus(t, http.StatusOK)
+	receiveResponse(t, connection).requireStatus(t, http.StatusServiceUnavailable)
 	require.Equal(t, computeID([]byte("other")), b.getContentID(t, "key"))
 }

@@ -85,7 +85,7 @@ func (c *Catalog) openPostgres(location string) error {
 	if err != nil {
 		return err
 	}
-	c.sessionLockID = rand.Int32()
+	c.sessionLockID, config.OnNotice = rand.Int32(), recordWarning
 	c.reader = openPostgresPool(config, waitForRecoveredCommits)
 	c.writer = openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
 	return nil
@@ -99,6 +99,7 @@ func openPostgresPool(
 		if err := configureSession(ctx, connection); err != nil {
 			return err
 		}
+		_ = takeWarning(connection) // One from the start of the session, as of a collation's version, concerns no commit.
 		if err := checkSession(ctx, connection); err != nil {
 			return errors.Join(err, connection.Close(ctx))
 		}
@@ -132,7 +133,7 @@ func configureSession(ctx context.Context, connection *pgx.Conn) error {
 		return errors.Join(errFsyncDisabled, connection.Close(ctx))
 	}
 	_, err := connection.Exec(ctx, fmt.Sprintf(`SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = %d;
-		SET default_transaction_isolation = 'read committed';
+		SET default_transaction_isolation = 'read committed'; SET client_min_messages = warning;
 		SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') <> 'remote_apply'`,
 		lockTimeout.Milliseconds()))
 	return err

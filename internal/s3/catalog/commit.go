@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -24,13 +27,17 @@ type Write struct {
 	Order Order
 	// Check is nil for an unconditional write.
 	Check Precondition
+	// IsPublication is set if the write copies its own key and names a public ACL.
+	IsPublication bool
+	// BaseSequence, if set, refuses the write with ErrObjectChanged once its key has a write with a higher sequence.
+	BaseSequence *int64
 }
 
 // Commit is the result of a write.
 type Commit struct {
 	// Entries are all that the key has in the outbox. The caller must execute them before it reports success.
 	Entries []Entry
-	// IsSkipped is set if the write has no effect, because a later one has overtaken it.
+	// IsSkipped is set if the write changes nothing: an earlier attempt has committed, or a later write has had its effect.
 	IsSkipped bool
 }
 
@@ -40,7 +47,7 @@ func (c *Catalog) PutObject(ctx context.Context, bucket *Bucket, object *Object,
 		commit, err = t.writeKey(bucket, object.Key, object, write)
 		return err
 	})
-	return commit, err
+	return commit, c.recordDateRefusal(ctx, writeTarget{bucket, object.Key, ""}, write.Order, err)
 }
 
 // DeleteObject removes the object of key, if there is one.
@@ -52,10 +59,16 @@ func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, 
 		commit, err = t.writeKey(bucket, key, nil, write)
 		return err
 	})
-	return commit, err
+	return commit, c.recordDateRefusal(ctx, writeTarget{bucket, key, ""}, write.Order, err)
 }
 
 func isPrivate(object *Object) bool { return object != nil && !object.IsPublic }
+
+// isSameObject reports whether a client can distinguish next from current only by its modification time. current may be nil.
+func isSameObject(current, next *Object) bool {
+	return current != nil && current.BlobID == next.BlobID && current.ETag == next.ETag && current.IsPublic == next.IsPublic &&
+		maps.EqualFunc(current.Headers, next.Headers, bytes.Equal) && current.Checksum == next.Checksum && slices.Equal(current.Parts, next.Parts)
+}
 
 // writeKey replaces the object of key with next, which is nil for a deletion.
 func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write Write) (commit Commit, _ error) {
@@ -63,9 +76,20 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 	if err != nil {
 		return commit, err
 	}
-	ordered := orderedWrite{write.Order, overwrite}
+	ordered := writeAttempt{
+		orderedWrite: orderedWrite{write.Order, overwrite}, replacesObject: current != nil,
+		isPublication: write.IsPublication, baseSequence: write.BaseSequence,
+	}
+	ordered.canSkip = func(last writeKind) bool {
+		if next != nil {
+			return isSameObject(current, next)
+		}
+		// The object that the deletion addressed is gone, and the key's object has not inherited its privacy.
+		return last == overwrite || !isPrivate(current)
+	}
 	if next != nil {
-		if next = new(*next); next.IsPublic && next.FollowsBucket {
+		next = new(*next)
+		if ordered.blobID = next.BlobID; next.IsPublic && next.FollowsBucket {
 			next.IsPublic, ordered.kind = !isPrivate(current), privacyKeepingOverwrite
 		}
 		// A repeated completion has a higher sequence than the reference that it commits.
@@ -81,7 +105,7 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 		}
 		ordered.kind = dependentWrite
 	}
-	if commit.IsSkipped, err = t.orderWrite(bucket, key, "", ordered, isPrivate(next) == isPrivate(current)); err != nil {
+	if commit.IsSkipped, err = t.orderWrite(writeTarget{bucket, key, ""}, ordered); err != nil {
 		return commit, err
 	} else if !commit.IsSkipped {
 		err = t.replaceObject(bucket, current, next)
@@ -99,28 +123,36 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 func (c *Catalog) SetVisibility(
 	ctx context.Context, bucket *Bucket, key string, isPublic bool, order Order,
 ) (current *Object, commit Commit, err error) {
+	target := writeTarget{bucket, key, ""}
 	err = c.changeKey(ctx, bucket, key, func(t *transaction) (err error) {
 		if current, err = t.findObject(bucket, key); err != nil {
 			return err
 		}
-		_, err = t.orderWrite(bucket, key, "", orderedWrite{order, dependentWrite}, false)
+		write := writeAttempt{orderedWrite: orderedWrite{order, dependentWrite}, replacesObject: true, isPublication: isPublic}
+		if current != nil {
+			write.blobID = current.BlobID
+		}
+		commit.IsSkipped, err = t.orderWrite(target, write)
 		switch {
-		case isPublic && (errors.Is(err, ErrOvertaken) || errors.Is(err, ErrWriteExpired)):
+		case isPublic && errors.Is(err, ErrWriteExpired):
 			return ErrObjectChanged // A retry could undo a withdrawal, or publish a replacement.
 		case err != nil || current == nil:
 			return cmp.Or[error](err, s3err.GetAPIError(s3err.ErrNoSuchKey))
+		case commit.IsSkipped && current.IsPublic != isPublic:
+			return ErrObjectChanged
 		case current.IsLegacy && !isPublic:
 			return errors.New("the object has no retention reference yet")
-		}
-		next := *current
-		next.IsPublic = isPublic
-		if err := t.replaceObject(bucket, current, &next); err != nil {
-			return err
+		case !commit.IsSkipped:
+			next := *current
+			next.IsPublic = isPublic
+			if err := t.replaceObject(bucket, current, &next); err != nil {
+				return err
+			}
 		}
 		commit.Entries, err = t.listEntries(bucket.ID, key)
 		return err
 	})
-	return current, commit, err
+	return current, commit, c.recordDateRefusal(ctx, target, order, err)
 }
 
 // replaceObject writes the row, the garbage and the outbox. Either object may be nil. It sets next.Grant.

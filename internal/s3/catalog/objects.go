@@ -33,6 +33,8 @@ type Object struct {
 	// InitialOrigin is the GetOrigin of the key's object when the write began, or empty if it had none. Only a multipart upload
 	// stores it, and one from an earlier release has nil.
 	InitialOrigin *string `json:",omitempty"`
+	// InitialSequence is the sequence of the key's last write at that time, or 0 if it had none. It is stored like InitialOrigin.
+	InitialSequence *int64 `json:",omitempty"`
 	Details
 }
 

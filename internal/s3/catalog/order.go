@@ -1,17 +1,20 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/vanterra/gimbal/internal/blob"
 )
 
 // A proxy may hide that a client has abandoned a write, so the writes of a key are ordered by their arrival and their
-// signatures' dates. A write with a lower sequence than the key's last one has overlapped it. If neither depends on the
-// key's object, it can therefore succeed without effect, as if it had committed immediately before that one.
+// signatures' dates. A write with a lower sequence than the key's last one has overlapped it, and may have been abandoned before
+// it. So it never commits. Its client, if that still waits, retries it with a new sequence.
 
 const (
 	// maxWriteDuration is how long after its arrival a write can commit, and so how long last_writes keeps a row.
@@ -30,7 +33,7 @@ var (
 	// ErrOvertaken refuses a write that precedes the last one of its key. Clients retry it.
 	ErrOvertaken error = s3err.APIError{
 		Code: "ServiceUnavailable", HTTPStatusCode: http.StatusServiceUnavailable,
-		Description: "A request that arrived later, or has the same access key and a later X-Amz-Date, has written the key.",
+		Description: "A request that arrived later, or has a later X-Amz-Date, has written the key.",
 	}
 	// ErrWriteExpired refuses a write whose sequence is below the catalog's minimum.
 	ErrWriteExpired error = s3err.APIError{
@@ -75,19 +78,29 @@ func (c *Catalog) RecordArrival(ctx context.Context) (Arrival, error) {
 type Order struct {
 	Sequence  int64
 	AccessKey string
-	// SignedAt is in Unix seconds, or 0 for a presigned request. It is compared only within one AccessKey.
-	SignedAt int64
+	// SignedAt is in Unix seconds, or 0 for a presigned request.
+	SignedAt   int64
+	Invocation Invocation
+	// arrivedAt is in Unix seconds. It is not stored.
+	arrivedAt int64
 }
 
 // GetOrder returns the order of a request with the X-Amz-Date signedAt, which is the zero time if it is presigned.
 func (a Arrival) GetOrder(accessKey string, signedAt time.Time) Order {
-	return Order{a.Sequence, accessKey, max(min(signedAt.Unix(), a.Time.Unix()), 0)}
+	return Order{Sequence: a.Sequence, AccessKey: accessKey, SignedAt: max(min(signedAt.Unix(), a.Time.Unix()), 0), arrivedAt: a.Time.Unix()}
 }
 
-// getDateDifference returns the seconds from the date of other to that of o, or 0 if they do not show an order.
-func (o Order) getDateDifference(other Order) int64 {
-	difference := o.SignedAt - other.SignedAt
-	if o.AccessKey != other.AccessKey || o.SignedAt == 0 || other.SignedAt == 0 || max(difference, -difference) <= dateToleranceSeconds {
+// getLagSeconds returns the sum of the request's delay and the time by which its client's clock is slow.
+func (o Order) getLagSeconds() int64 { return o.arrivedAt - o.SignedAt }
+
+// getDateDifference returns the seconds from the date of last to that of o, or 0 if they do not show an order. The dates of
+// different clients count only if o can be retried, since only a retry distinguishes a slow clock from a delay.
+func (o Order) getDateDifference(last Order) int64 {
+	if o.SignedAt == 0 || !o.Invocation.canRetry() && (o.AccessKey != last.AccessKey || last.SignedAt == 0) {
+		return 0
+	}
+	difference := o.SignedAt - cmp.Or(last.SignedAt, min(time.UnixMicro(last.Sequence).Unix(), o.arrivedAt))
+	if max(difference, -difference) <= dateToleranceSeconds {
 		return 0
 	}
 	return difference
@@ -103,7 +116,15 @@ const (
 	overwrite
 	// privacyKeepingOverwrite is public unless it replaces a private object.
 	privacyKeepingOverwrite
+	// creationFlag is added to the kind of a write whose key had neither an object nor a last write.
+	creationFlag writeKind = 1 << 4
 )
+
+// writeTarget is a key, or its part if part is not empty.
+type writeTarget struct {
+	bucket    *Bucket
+	key, part string
+}
 
 type orderedWrite struct {
 	Order
@@ -115,9 +136,9 @@ func (w *orderedWrite) getColumns() []any {
 }
 
 // findLastWrite returns the zero value if the key or part has none.
-func findLastWrite(ctx context.Context, source querier, bucket *Bucket, key, part string) (orderedWrite, error) {
+func findLastWrite(ctx context.Context, source querier, target writeTarget) (orderedWrite, error) {
 	last, err := queryRow[orderedWrite](ctx, source, nil, `SELECT sequence, access_key, signed_at, kind FROM last_writes
-		WHERE bucket_id = $1 AND object_key = $2 AND part = $3`, bucket.ID, key, part)
+		WHERE bucket_id = $1 AND object_key = $2 AND part = $3`, target.bucket.ID, target.key, target.part)
 	if last == nil {
 		return orderedWrite{}, err
 	}
@@ -126,32 +147,88 @@ func findLastWrite(ctx context.Context, source querier, bucket *Bucket, key, par
 
 // IsOvertaken reports whether a write of key with a higher sequence than order has committed.
 func (c *Catalog) IsOvertaken(ctx context.Context, bucket *Bucket, key string, order Order) (bool, error) {
-	last, err := findLastWrite(ctx, c, bucket, key, "")
+	last, err := findLastWrite(ctx, c, writeTarget{bucket, key, ""})
 	return last.Sequence > order.Sequence, err
 }
 
-// orderWrite records write as the last one of key or its part, reports that it succeeds without effect, or returns
-// ErrOvertaken. keepsPrivacy tells whether write would leave the key as private as it is now.
-func (t *transaction) orderWrite(bucket *Bucket, key, part string, write orderedWrite, keepsPrivacy bool) (isSkipped bool, _ error) {
+// writeAttempt is a write whose transaction has locked its target.
+type writeAttempt struct {
+	orderedWrite
+	// blobID is that of the target after the write, or zero after a deletion.
+	blobID blob.ID
+	// replacesObject is set if the target has an object.
+	replacesObject bool
+	// isPublication is set if the write publishes whatever content its key has. baseSequence is Write.BaseSequence.
+	isPublication bool
+	baseSequence  *int64
+	// canSkip reports whether the write has had its effect through the last one, which has overtaken it. It is called only if
+	// neither is a dependentWrite.
+	canSkip func(last writeKind) bool
+}
+
+// followsOtherWrite reports whether w depends on the state of its key at an earlier request, and last has changed that.
+func (w writeAttempt) followsOtherWrite(last orderedWrite, refused *invocationRecord) bool {
+	switch {
+	case w.baseSequence != nil && last.Sequence > *w.baseSequence:
+		return true
+	case !w.isPublication:
+		return false
+	case refused != nil:
+		return last.Sequence > refused.keySequence
+	}
+	// An earlier attempt that left no record may have preceded any recent write, except the one that created the key.
+	retryDuration := time.Duration(max(w.Invocation.Attempt, 1)-1) * maxRetryInterval
+	return last.Sequence > w.Sequence || last.kind&creationFlag == 0 && last.Sequence > w.Sequence-retryDuration.Microseconds()
+}
+
+// orderWrite records write as the last one of target, reports that it succeeds without changing target, or refuses it.
+func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkipped bool, _ error) {
 	if err := t.checkSequence(write.Sequence); err != nil {
 		return false, err
 	}
-	last, err := findLastWrite(t.ctx, t, bucket, key, part)
+	record, err := t.findInvocation(target, write.Order)
+	switch {
+	case err != nil:
+		return false, err
+	case record != nil && record.isCommitted && record.blobID != write.blobID:
+		return false, ErrObjectChanged // The response would describe other content than was committed.
+	case record != nil && record.isCommitted:
+		return true, t.requireReplication() // The success depends on that commit.
+	}
+	last, err := findLastWrite(t.ctx, t, target)
 	if err != nil {
 		return false, err
 	}
-	isEarlier, dateDifference := write.Sequence < last.Sequence, write.getDateDifference(last.Order)
-	switch {
-	case !isEarlier && dateDifference >= 0:
-		return false, t.runStatement(`INSERT INTO last_writes VALUES ($1, $2, $3, $4, $5, $6, $7)
-			ON CONFLICT (bucket_id, object_key, part) DO UPDATE SET sequence = excluded.sequence,
-			access_key = excluded.access_key, signed_at = excluded.signed_at, kind = excluded.kind`,
-			append([]any{bucket.ID, key, part}, write.getColumns()...)...)
-	case isEarlier && dateDifference <= 0 && write.kind != dependentWrite &&
-		(last.kind == overwrite || last.kind == privacyKeepingOverwrite && keepsPrivacy):
-		return true, t.requireReplication() // The success depends on the commit of last.
+	if record != nil && record.provesClockOffset(write.Order, last) {
+		write.SignedAt = write.arrivedAt
 	}
-	return false, ErrOvertaken
+	isEarlier, dateDifference, lastKind := write.Sequence < last.Sequence, write.getDateDifference(last.Order), last.kind&^creationFlag
+	switch {
+	case write.followsOtherWrite(last, record):
+		return false, ErrObjectChanged // A retry could undo a withdrawal, or publish a replacement.
+	case isEarlier && dateDifference <= 0 && write.kind != dependentWrite && lastKind != dependentWrite && write.canSkip(lastKind):
+		isSkipped, err = true, t.requireReplication() // The success depends on the commit of last.
+	case isEarlier:
+		return false, ErrOvertaken
+	case dateDifference < 0:
+		return false, dateRefusal{last.Sequence}
+	default:
+		if last.Sequence == 0 && !write.replacesObject {
+			write.kind |= creationFlag
+		}
+		err = t.saveLastWrite(target, write.orderedWrite)
+	}
+	if err != nil {
+		return false, err
+	}
+	return isSkipped, t.saveInvocation(target, write.Order, invocationRecord{recordedAt: time.Now().UnixMicro(), isCommitted: true, blobID: write.blobID})
+}
+
+func (t *transaction) saveLastWrite(target writeTarget, write orderedWrite) error {
+	return t.runStatement(`INSERT INTO last_writes VALUES ($1, $2, $3, $4, $5, $6, $7)
+		ON CONFLICT (bucket_id, object_key, part) DO UPDATE SET sequence = excluded.sequence,
+		access_key = excluded.access_key, signed_at = excluded.signed_at, kind = excluded.kind`,
+		append([]any{target.bucket.ID, target.key, target.part}, write.getColumns()...)...)
 }
 
 // checkSequence refuses a sequence below the minimum, which then stays unchanged until t ends.
@@ -179,8 +256,11 @@ func (t *transaction) raiseMinSequence(sequence int64) error {
 }
 
 // DeleteExpiredWrites forgets some of the last writes that arrived over maxWriteDuration before now, and refuses any
-// write that they could have overtaken.
+// write that they could have overtaken. It also forgets expired invocations.
 func (c *Catalog) DeleteExpiredWrites(ctx context.Context, now time.Time) error {
+	if err := c.deleteExpiredInvocations(ctx, now); err != nil {
+		return err
+	}
 	cutoff := now.Add(-maxWriteDuration).Truncate(expiryStep).UnixMicro()
 	minSequence, err := queryRow[number](ctx, c, nil, `SELECT min_sequence FROM catalog_state
 		WHERE (SELECT min(sequence) FROM last_writes) < $1`, cutoff)

@@ -94,13 +94,11 @@ func TestWriteWithoutEffectOvertakesEarlierOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
 		upload := f.beginUpload(t, "absent")
 		require.NoError(t, f.commitDeletion(t.Context(), "absent", f.beginWrite(t)))
-		commit, err := f.PutObject(t.Context(), f.bucket, upload.Object, upload.Write)
-		require.NoError(t, err)
-		require.True(t, commit.IsSkipped)
+		require.ErrorIs(t, f.commitUpload(t.Context(), upload), ErrOvertaken)
 
 		require.NoError(t, f.commitUpload(t.Context(), f.beginUpload(t, "key")))
 		publication := f.beginWrite(t)
-		_, _, err = f.SetVisibility(t.Context(), f.bucket, "key", false, f.beginWrite(t).Order)
+		_, _, err := f.SetVisibility(t.Context(), f.bucket, "key", false, f.beginWrite(t).Order)
 		require.NoError(t, err)
 		_, _, err = f.SetVisibility(t.Context(), f.bucket, "key", true, publication.Order)
 		require.ErrorIs(t, err, ErrObjectChanged)
@@ -124,8 +122,8 @@ func TestOvertakenPartDoesNotReplaceALaterOne(t *testing.T) {
 		require.NoError(t, f.CreateUpload(t.Context(), f.bucket, upload))
 		first, second := f.beginWrite(t).Order, f.beginWrite(t).Order
 		require.NoError(t, f.PutPart(t.Context(), f.bucket, upload, Part{Number: 1, Digest: Digest{ETag: "second"}}, second, 1))
-		for _, number := range []int32{1, 2} {
-			require.NoError(t, f.PutPart(t.Context(), f.bucket, upload, Part{Number: number, Digest: Digest{ETag: "first"}}, first, 1))
+		for number, expected := range map[int32]error{1: ErrOvertaken, 2: nil} {
+			require.Equal(t, expected, f.PutPart(t.Context(), f.bucket, upload, Part{Number: number, Digest: Digest{ETag: "first"}}, first, 1))
 		}
 		parts, err := f.ListParts(t.Context(), upload, 0, 10)
 		require.NoError(t, err)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,27 @@ func suppressCancelRequests(_ context.Context, config *pgx.ConnConfig) error {
 	config.AfterConnect = func(context.Context, *pgconn.PgConn) error {
 		isConnected.Store(true)
 		return nil
+	}
+	return nil
+}
+
+// warningKey names the last warning of a connection in its CustomData.
+const warningKey = "warning"
+
+// recordWarning is the handler of a connection's notices.
+func recordWarning(connection *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.SeverityUnlocalized == "WARNING" {
+		connection.CustomData()[warningKey] = notice.Message
+	}
+}
+
+// takeWarning returns an error if connection has received a warning since the last call. PostgreSQL reports a commit whose wait
+// for the replicas was cancelled as a success with a warning, which has a translated text and no code of its own.
+func takeWarning(connection *pgx.Conn) error {
+	data := connection.PgConn().CustomData()
+	defer delete(data, warningKey)
+	if message, hasWarning := data[warningKey]; hasWarning {
+		return fmt.Errorf("PostgreSQL did not confirm the commit: %s", message)
 	}
 	return nil
 }
@@ -89,7 +111,8 @@ func waitForRecoveredCommits(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	// All callers write the same row, so that only one session waits for the replicas, and the others end at lock_timeout.
-	if _, err := connection.Exec(ctx, formatBarrierWrite("SELECT -1")); err != nil {
+	_, err := connection.Exec(ctx, formatBarrierWrite("SELECT -1"))
+	if err := cmp.Or(err, takeWarning(connection)); err != nil {
 		return fmt.Errorf("wait for the synchronous replicas before the first read: %w", err)
 	}
 	// This is a second transaction, because a cancel request makes the first one visible.
@@ -97,6 +120,6 @@ func waitForRecoveredCommits(ctx context.Context, connection *pgx.Conn) error {
 		ON CONFLICT (id) DO UPDATE SET recovery_id = excluded.recovery_id`, recoveryID); err != nil {
 		return err
 	}
-	_, err := connection.Exec(ctx, "RESET default_transaction_read_only")
+	_, err = connection.Exec(ctx, "RESET default_transaction_read_only")
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
 )
 
 const (
@@ -103,8 +104,13 @@ func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) 
 }
 
 func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transaction) error) error {
+	connection, err := c.writer.Conn(ctx)
+	if err != nil {
+		return fmt.Errorf("begin a transaction of the catalog: %w", err)
+	}
+	defer connection.Close()
 	// Each statement must see the commits that preceded its locks, whatever the server's default level is.
-	inner, err := c.writer.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelReadCommitted})
+	inner, err := connection.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelReadCommitted})
 	if err != nil {
 		return fmt.Errorf("begin a transaction of the catalog: %w", err)
 	}
@@ -116,7 +122,10 @@ func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transacti
 	if err := change(t); err != nil {
 		return err
 	}
-	return inner.Commit()
+	if err := inner.Commit(); err != nil {
+		return err
+	}
+	return connection.Raw(func(session any) error { return takeWarning(session.(*stdlib.Conn).Conn()) })
 }
 
 func (c *Catalog) runStatement(ctx context.Context, statement string, arguments ...any) error {

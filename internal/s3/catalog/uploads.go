@@ -50,13 +50,18 @@ func (p *Part) getColumns() []any { return []any{jsonColumn{p}} }
 // GetPartReference returns the name of the reference to each blob of the upload's parts.
 func (u *Upload) GetPartReference() string { return "s3-part/" + u.ID }
 
-// CreateUpload sets the InitialOrigin of upload, and adds it.
+// CreateUpload sets the InitialOrigin and InitialSequence of upload, and adds it.
 func (c *Catalog) CreateUpload(ctx context.Context, bucket *Bucket, upload *Upload) error {
 	return c.changeKey(ctx, bucket, upload.Key, func(t *transaction) error {
 		current, err := t.findObject(bucket, upload.Key)
 		if err != nil {
 			return err
 		}
+		last, err := findLastWrite(t.ctx, t, writeTarget{bucket, upload.Key, ""})
+		if err != nil {
+			return err
+		}
+		upload.Object.InitialSequence = &last.Sequence
 		if upload.Object.InitialOrigin = new(""); current != nil {
 			upload.Object.InitialOrigin = new(current.GetOrigin())
 		}
@@ -107,9 +112,18 @@ func (c *Catalog) changeUpload(
 // PutPart adds or replaces part, unless all parts would then exceed maxTotalSize. The reference to the blob of a
 // replaced part may be shared with other parts, so it is left to expire.
 func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, part Part, order Order, maxTotalSize int64) error {
-	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
-		partName := fmt.Sprintf("%s/%d", upload.ID, part.Number)
-		if isSkipped, err := t.orderWrite(bucket, upload.Key, partName, orderedWrite{order, overwrite}, true); isSkipped || err != nil {
+	target := writeTarget{bucket, upload.Key, fmt.Sprintf("%s/%d", upload.ID, part.Number)}
+	return c.recordDateRefusal(ctx, target, order, c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
+		current, err := queryRow[Part](t.ctx, t, nil, "SELECT details FROM parts WHERE upload_id = $1 AND number = $2", upload.ID, part.Number)
+		if err != nil {
+			return err
+		}
+		if isSkipped, err := t.orderWrite(target, writeAttempt{
+			orderedWrite: orderedWrite{order, overwrite}, blobID: part.BlobID,
+			canSkip: func(writeKind) bool {
+				return current != nil && current.BlobID == part.BlobID && current.Offset == part.Offset && current.Digest == part.Digest
+			},
+		}); isSkipped || err != nil {
 			return err
 		}
 		if err := t.runStatement(`INSERT INTO parts VALUES ($1, $2, $3, $4, $5) ON CONFLICT (upload_id, number)
@@ -123,7 +137,7 @@ func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, p
 			return s3err.GetEntityTooLargeErr(int64(*totalSize), maxTotalSize)
 		}
 		return err
-	})
+	}))
 }
 
 // ListParts returns up to limit parts whose numbers exceed after, in order.
@@ -159,7 +173,7 @@ func (c *Catalog) CompleteUpload(ctx context.Context, bucket *Bucket, upload *Up
 		return t.runStatement("UPDATE uploads SET is_complete = TRUE, details = $1 WHERE id = $2",
 			jsonColumn{object}, upload.ID)
 	})
-	return commit, err
+	return commit, c.recordDateRefusal(ctx, writeTarget{bucket, object.Key, ""}, write.Order, err)
 }
 
 // deleteParts makes the references of the parts due at once, since a restore aborts all uploads.
