@@ -16,7 +16,14 @@ var errReplaced = errors.New("the path names another file than when it was liste
 // ListFiles returns path itself, or the regular files under it in lexical order if it is a directory.
 // Inside a directory it skips special files and symbolic links, and PutFiles refuses a listed file that has
 // since been replaced, so an upload never leaves the tree. A path that cannot be read is listed with Err set.
-func ListFiles(path string) (files []File, skippedPaths []string) {
+func ListFiles(path string) (files []File, skippedPaths []string) { return listFiles(path, false) }
+
+// isHidden reports whether a site omits a file or directory of that name by default. "Icon\r" is the hidden icon of a macOS directory.
+func isHidden(name string) bool {
+	return strings.HasPrefix(name, ".") && name != ".well-known" || name == "Icon\r"
+}
+
+func listFiles(path string, skipsHidden bool) (files []File, skippedPaths []string) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return []File{{Path: path, Err: err}}, nil
@@ -24,13 +31,14 @@ func ListFiles(path string) (files []File, skippedPaths []string) {
 	if !info.IsDir() {
 		return []File{{Path: path, Size: info.Size()}}, nil
 	}
-	var result listing
+	result := listing{skipsHidden: skipsHidden}
 	result.addDirectory(path, func() (*os.Root, error) { return os.OpenRoot(path) })
 	return result.files, result.skippedPaths
 }
 
 // listing reads each directory through its descriptor, so a symbolic link that appears meanwhile is not followed.
 type listing struct {
+	skipsHidden  bool
 	files        []File
 	skippedPaths []string
 }
@@ -48,6 +56,8 @@ func (l *listing) addDirectory(path string, openDirectory func() (*os.Root, erro
 	for _, entry := range entries {
 		entryPath := joinPath(path, entry.Name())
 		switch info, err := directory.Lstat(entry.Name()); {
+		case l.skipsHidden && isHidden(entry.Name()):
+			l.skippedPaths = append(l.skippedPaths, entryPath)
 		case err != nil:
 			l.files = append(l.files, File{Path: entryPath, Err: err})
 		case info.IsDir():

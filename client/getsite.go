@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // GetSite downloads and verifies the files of a site, as they were stored, and returns its manifest. It creates directory, replaces
@@ -62,6 +63,7 @@ type siteDownload struct {
 	visibility  Visibility
 	root        *os.Root
 	stagingName string
+	pathMutex   sync.Mutex
 }
 
 func (d *siteDownload) getFile(ctx context.Context, index int, path string, file SiteFile, progress Option) error {
@@ -77,14 +79,35 @@ func (d *siteDownload) getFile(ctx context.Context, index int, path string, file
 	sitePath := (&url.URL{Path: "/v1/sites/" + d.id.String() + "/" + path}).EscapedPath()
 	stagedName := filepath.Join(d.stagingName, strconv.Itoa(index))
 	_ = d.root.Remove(stagedName) // GetFile would follow a symbolic link.
-	_, err = d.client.GetFile(ctx, file.BlobID, joinPath(d.root.Name(), stagedName), progress, WithVisibility(d.visibility), func(o *options) { o.readPath = sitePath })
+	_, err = d.client.GetFile(ctx, file.BlobID, joinPath(d.root.Name(), stagedName), progress, WithVisibility(d.visibility),
+		func(o *options) { o.readPath, o.contentEncoding = sitePath, file.ContentEncoding })
 	if err == nil {
-		err = d.root.MkdirAll(filepath.Dir(name), 0o777)
+		err = d.preparePath(name)
 	}
 	if err != nil {
 		return err
 	}
 	return d.root.Rename(stagedName, name)
+}
+
+// preparePath creates the directories above name, and removes what an earlier version of the site may have left in their way or
+// in that of name: a regular file, or an empty directory.
+func (d *siteDownload) preparePath(name string) error {
+	d.pathMutex.Lock()
+	defer d.pathMutex.Unlock()
+	for parent := filepath.Dir(name); parent != "."; parent = filepath.Dir(parent) {
+		if info, err := d.root.Lstat(parent); err == nil && info.Mode().IsRegular() {
+			if err := d.root.Remove(parent); err != nil {
+				return err
+			}
+		}
+	}
+	if info, err := d.root.Lstat(name); err == nil && info.IsDir() {
+		if err := d.root.Remove(name); err != nil {
+			return fmt.Errorf("the site has a file where %q has a directory: %w", d.root.Name(), err)
+		}
+	}
+	return d.root.MkdirAll(filepath.Dir(name), 0o777)
 }
 
 // hasFile reports whether name is a regular file with the content of file.

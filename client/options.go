@@ -24,9 +24,12 @@ type options struct {
 	onProgress   func(transferredBytes, totalBytes int64)
 	parallelism  int
 	// sendsContentID makes the gateway store nothing if the content has changed since it was hashed.
-	sendsContentID bool
+	sendsContentID      bool
+	includesHiddenFiles bool
 	// readPath, unless empty, replaces the blob's path in a read.
 	readPath string
+	// contentEncoding is that of the site's file at readPath.
+	contentEncoding string
 
 	checkReservation func(context.Context) error
 	era              *uint32

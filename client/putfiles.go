@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"os"
 	"slices"
 	"sync"
 )
@@ -29,11 +30,47 @@ type File struct {
 	isAbsent bool
 }
 
+func (f *File) isRegular() bool {
+	if f.Content != nil {
+		return false
+	}
+	info, err := os.Stat(f.Path)
+	return err == nil && info.Mode().IsRegular()
+}
+
+// computeContentID hashes the file at Path, and sets contentID and Size.
+func (f *File) computeContentID(ctx context.Context) error {
+	file, err := openListedFile(ctx, f.Path, f.listedInfo)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var content hasher
+	if err = content.readFrom(bindContext(ctx, file)); err == nil {
+		f.contentID, f.Size = new(content.computeID()), content.size
+	}
+	return err
+}
+
 // PutFiles uploads up to parallelism files at a time and yields each outcome in the order of files.
 // A failure does not stop the others; ending the iteration does. Progress covers all files together.
 // An upload that times out is repeated once another has finished, since together they may have saturated the link.
+// Without WithVisibility, it hashes several files before it stores any. If the caller holds one privately and another would become
+// public, all fail with ErrVisibilityRequired.
 func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, list ...Option) iter.Seq[File] {
 	return func(yield func(File) bool) {
+		files := files
+		if settings := applyOptions(list); settings.visibility == "" && len(files) > 1 {
+			var err error
+			if files, err = c.checkDefaultVisibility(ctx, files, max(parallelism, 1), settings.reference); err != nil {
+				for _, file := range files {
+					if file.Err = err; !yield(file) {
+						break
+					}
+				}
+				return
+			}
+		}
 		var workers sync.WaitGroup
 		defer workers.Wait()
 		ctx, cancel := context.WithCancel(ctx)

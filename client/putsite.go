@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,20 +17,23 @@ type StoredSite struct {
 	// Certificate is that of the manifest, so its ID is the site's.
 	*Certificate
 	Manifest *Manifest
-	// SkippedPaths are the symbolic links and special files, which ListFiles skips.
+	// SkippedPaths are the symbolic links and special files, and without WithHiddenFiles the hidden files and directories.
 	SkippedPaths []string
 }
 
+// WithHiddenFiles adds to a site the files and directories whose names start with a dot. Without it, only .well-known is added.
+func WithHiddenFiles() Option { return func(o *options) { o.includesHiddenFiles = true } }
+
 // PutSite stores the files under directory and then their manifest, by references named "site/ID". The same files give the same ID.
 // It sends no content that the caller can already read, so a second call resumes the first. It takes WithTTL, WithVisibility,
-// WithProgress and WithParallelism. Without a visibility, a stored site keeps its own, and a new one is public unless the caller
-// holds one of its files privately, which gives ErrVisibilityConflict.
+// WithHiddenFiles, WithProgress and WithParallelism. The TTL counts from the first upload, and no file expires before the
+// certificate. Without a visibility, a site that the caller has stored keeps its own, and any other gives ErrVisibilityRequired.
 func (c *Client) PutSite(ctx context.Context, directory string, list ...Option) (*StoredSite, error) {
-	local, err := scanSite(ctx, directory)
+	settings := applyOptions(list)
+	local, err := scanSite(ctx, directory, settings)
 	if err != nil {
 		return nil, err
 	}
-	id, settings := local.id, applyOptions(list)
 	isListed := map[ID]bool{}
 	files := slices.DeleteFunc(local.files, func(file File) bool { // Concurrent writes of one reference would delay each other.
 		isRepeated := isListed[*file.contentID]
@@ -39,44 +41,27 @@ func (c *Client) PutSite(ctx context.Context, directory string, list ...Option) 
 		return isRepeated
 	})
 	if settings.visibility == "" {
-		if settings.visibility, err = c.selectVisibility(ctx, id, files, settings.parallelism); err != nil {
+		if settings.visibility, err = c.getSiteVisibility(ctx, local.id); err != nil {
 			return nil, err
 		}
 	}
-	list = append(slices.Clip(list), WithReference(site.GetReferenceName(id)), WithVisibility(settings.visibility), WithDeduplication())
+	expiry := newSiteExpiry(settings.ttl)
+	list = append(slices.Clip(list), WithReference(site.GetReferenceName(local.id)), WithVisibility(settings.visibility), WithDeduplication(),
+		WithTTL(expiry.getFileTTL()))
 	for file := range c.PutFiles(ctx, files, settings.parallelism, list...) {
 		if file.Err != nil {
 			return nil, wrapFileError(file.Path, file.Err)
 		}
+		expiry.addFile(file.Certificate)
 	}
-	certificate, err := c.PutBytes(ctx, local.encodedManifest, append(list, WithProgress(func(int64, int64) {}))...)
+	certificate, err := c.PutBytes(ctx, local.encodedManifest, append(list, WithProgress(func(int64, int64) {}), WithTTL(expiry.getManifestTTL()))...)
 	if err != nil {
 		return nil, fmt.Errorf("store the manifest: %w", err)
 	}
-	return &StoredSite{certificate, local.manifest, local.skippedPaths}, nil
-}
-
-// selectVisibility returns the default for the site id, and sets isAbsent in files. The gateway's default applies per file, so it
-// would publish the new files of a private site's next version before it refused the old ones.
-func (c *Client) selectVisibility(ctx context.Context, id ID, files []File, parallelism int) (Visibility, error) {
-	switch info, err := c.Stat(ctx, id, WithVisibility(Private)); {
-	case err == nil && info.Visibility == Private:
-		return Private, nil
-	case errors.Is(err, ErrUnauthorized) && c.config.Token != "":
-		return "", fmt.Errorf("the default visibility needs a valid token that may read: %w", err)
-	case err != nil && !errors.Is(err, ErrNotFound):
-		return "", err
+	if err := expiry.extendEarlyFiles(ctx, c, certificate, settings.parallelism); err != nil {
+		return nil, err
 	}
-	return "", runConcurrently(ctx, len(files), parallelism, func(ctx context.Context, index int) error {
-		file := &files[index]
-		info, err := c.Stat(ctx, *file.contentID, WithVisibility(Private))
-		if file.isAbsent = errors.Is(err, ErrNotFound); file.isAbsent {
-			return nil
-		} else if err == nil && info.Visibility == Private {
-			err = fmt.Errorf("%w: name the visibility of the site, private or public", ErrVisibilityConflict)
-		}
-		return wrapFileError(file.Path, err)
-	})
+	return &StoredSite{certificate, local.manifest, local.skippedPaths}, nil
 }
 
 // localSite is a directory whose files have been hashed.
@@ -88,11 +73,11 @@ type localSite struct {
 	skippedPaths    []string
 }
 
-func scanSite(ctx context.Context, directory string) (local localSite, err error) {
+func scanSite(ctx context.Context, directory string, settings options) (local localSite, err error) {
 	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
 		return local, fmt.Errorf("%q is not a directory", directory)
 	}
-	local.files, local.skippedPaths = ListFiles(directory)
+	local.files, local.skippedPaths = listFiles(directory, !settings.includesHiddenFiles)
 	if local.manifest, err = buildManifest(ctx, directory, local.files); err != nil {
 		return local, err
 	}
@@ -104,20 +89,10 @@ func scanSite(ctx context.Context, directory string) (local localSite, err error
 // buildManifest hashes files, which ListFiles has found in directory, and sets their contentID and Size.
 func buildManifest(ctx context.Context, directory string, files []File) (*Manifest, error) {
 	err := runConcurrently(ctx, len(files), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
-		listed := &files[index]
-		if listed.Err != nil {
-			return listed.Err
+		if files[index].Err != nil {
+			return files[index].Err
 		}
-		file, err := openListedFile(ctx, listed.Path, listed.listedInfo)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		var content hasher
-		if err = content.readFrom(bindContext(ctx, file)); err == nil {
-			listed.contentID, listed.Size = new(content.computeID()), content.size
-		}
-		return err
+		return files[index].computeContentID(ctx)
 	})
 	if err != nil {
 		return nil, err

@@ -259,7 +259,10 @@ func getBodyPosition(response *http.Response) (start, totalSize int64, err error
 }
 
 func newReadRequest(method string, id ID, settings options) request {
-	return request{method: method, id: id, path: cmp.Or(settings.readPath, getBlobPath(id)), needsToken: settings.visibility == Private, isStreamed: settings.isStreamed}
+	return request{
+		method: method, id: id, path: cmp.Or(settings.readPath, getBlobPath(id)), needsToken: settings.visibility == Private,
+		isStreamed: settings.isStreamed, contentEncoding: settings.contentEncoding,
+	}
 }
 
 // openReadAt sends a read without the token, which lets a CDN answer from its cache. After a 404 it adds the

@@ -95,11 +95,6 @@ func (c *Client) Delete(ctx context.Context, id ID, list ...Option) error {
 	return c.sendDeletion(ctx, id, query, settings)
 }
 
-// DeleteAll deletes the references of every owner. The token needs the right to delete all.
-func (c *Client) DeleteAll(ctx context.Context, id ID) error {
-	return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{})
-}
-
 func (c *Client) sendDeletion(ctx context.Context, id ID, query url.Values, settings options) error {
 	r := newBlobRequest(http.MethodDelete, id, "", query)
 	r.checkReservation = settings.checkReservation

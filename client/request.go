@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type request struct {
 	isOptional bool
 	// verifiedContent, if set, asks the nodes to read their pairs of it before they acknowledge a reference.
 	verifiedContent *io.SectionReader
+	// contentEncoding is that in which a site stores the file, or empty.
+	contentEncoding string
 	isStreamed      bool
 	byteRange       string
 	body            *uploadBody
@@ -127,8 +130,8 @@ func (c *Client) openAttempt(ctx context.Context, baseURL string, r *request) (_
 		httpRequest.Header.Set(uploadIDHeader, progress.uploadID)
 		httpRequest.Header.Set("X-Verify-Slivers", "true")
 	}
-	if strings.HasPrefix(r.path, "/v1/sites/") { // Otherwise a transport may decompress a file that is stored compressed.
-		httpRequest.Header.Set("Accept-Encoding", "identity")
+	if strings.HasPrefix(r.path, "/v1/sites/") { // Otherwise a transport or a CDN may decompress a file that is stored compressed.
+		httpRequest.Header.Set("Accept-Encoding", cmp.Or(r.contentEncoding, "identity"))
 	}
 	if r.byteRange != "" {
 		httpRequest.Header.Set("Range", r.byteRange)

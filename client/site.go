@@ -30,6 +30,9 @@ type SiteFile = site.File
 // ErrInvalidManifest means that a blob is not the manifest of a site, or that it exceeds the limits.
 var ErrInvalidManifest = site.ErrInvalidManifest
 
+// ErrManifestUnreadable means that a deletion has left a site's files as they were, since its manifest is blocked, deleted or private to others.
+var ErrManifestUnreadable = errors.New("its files may remain, since the manifest that lists them cannot be read")
+
 // WithParallelism replaces DefaultParallelism.
 func WithParallelism(count int) Option { return func(o *options) { o.parallelism = max(count, 1) } }
 
@@ -91,13 +94,17 @@ func (c *Client) PublishSite(ctx context.Context, id ID, list ...Option) (*Certi
 }
 
 // ExtendSite is Extend for the caller's references of a site, that of the manifest last. A file that is deleted or blocked
-// gives an error, but does not keep the others from being extended. It takes WithParallelism.
+// gives an error, but does not keep the others from being extended. No file expires before the certificate. It takes WithParallelism.
 func (c *Client) ExtendSite(ctx context.Context, id ID, ttl time.Duration, list ...Option) (*Certificate, error) {
 	reference := WithReference(site.GetReferenceName(id))
 	var skippedCount atomic.Int64
 	var firstSkipError error
+	expiry := newSiteExpiry(ttl)
 	err := c.visitSiteBlobs(ctx, id, list, func(ctx context.Context, blobID ID) error {
-		_, err := c.Extend(ctx, blobID, ttl, reference)
+		certificate, err := c.Extend(ctx, blobID, expiry.getFileTTL(), reference)
+		if err == nil {
+			expiry.addFile(certificate)
+		}
 		if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrBlocked) {
 			return err
 		}
@@ -109,35 +116,63 @@ func (c *Client) ExtendSite(ctx context.Context, id ID, ttl time.Duration, list 
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := c.Extend(ctx, id, ttl, reference)
-	if err == nil && firstSkipError != nil {
+	certificate, err := c.Extend(ctx, id, expiry.getManifestTTL(), reference)
+	if err != nil {
+		return nil, err
+	}
+	if err := expiry.extendEarlyFiles(ctx, c, certificate, applyOptions(list).parallelism); err != nil {
+		return nil, err
+	}
+	if firstSkipError != nil {
 		return nil, fmt.Errorf("site %s is extended, except for %d blobs: %w", id, skippedCount.Load(), firstSkipError)
 	}
-	return certificate, err
+	return certificate, nil
 }
 
 // DeleteSite deletes the caller's references of a site, that of the manifest last, so that a call after an interruption finds
-// the others. It returns ErrNotFound if the caller has never stored the site. If the manifest is blocked, or was deleted in
-// another way, only DeleteSiteOfDirectory finds the files. It takes WithParallelism.
+// the others. It returns ErrNotFound if the caller has never stored the site, and ErrManifestUnreadable if the manifest is blocked
+// or already deleted; only DeleteSiteOfDirectory then finds the files. It takes WithParallelism.
 func (c *Client) DeleteSite(ctx context.Context, id ID, list ...Option) error {
 	reference := WithReference(site.GetReferenceName(id))
-	err := c.visitSiteBlobs(ctx, id, list, func(ctx context.Context, blobID ID) error {
-		if err := c.Delete(ctx, blobID, reference); !errors.Is(err, ErrNotFound) {
+	manifest, err := c.GetManifest(ctx, id)
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrUnauthorized) {
+		// The manifest's deletion may have failed, and is final only after a 204.
+		if err := c.Delete(ctx, id, reference); err != nil {
 			return err
 		}
-		return nil
+	}
+	if err != nil {
+		return wrapManifestError(id, err)
+	}
+	err = visitManifestBlobs(ctx, manifest, list, func(ctx context.Context, blobID ID) error {
+		return ignoreNotFound(c.Delete(ctx, blobID, reference))
 	})
-	// A manifest that the caller may read and does not find has been deleted by an earlier call, or has expired.
-	if err != nil && (!errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnauthorized)) {
+	if err != nil {
 		return err
 	}
 	return c.Delete(ctx, id, reference)
 }
 
+// wrapManifestError adds ErrManifestUnreadable to an error of GetManifest that a retry would repeat.
+func wrapManifestError(id ID, err error) error {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrBlocked) {
+		return fmt.Errorf("site %s: %w: %w", id, ErrManifestUnreadable, err)
+	}
+	return err
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
 // DeleteSiteOfDirectory is DeleteSite for the site that PutSite stores for directory, whose ID it returns. It does not read the stored
 // manifest, so it also deletes what an unfinished PutSite has left. It returns ErrNotFound if the caller never had a reference of that site.
+// It takes WithHiddenFiles and WithParallelism.
 func (c *Client) DeleteSiteOfDirectory(ctx context.Context, directory string, list ...Option) (ID, error) {
-	local, err := scanSite(ctx, directory)
+	local, err := scanSite(ctx, directory, applyOptions(list))
 	if err != nil {
 		return ID{}, err
 	}
@@ -146,10 +181,8 @@ func (c *Client) DeleteSiteOfDirectory(ctx context.Context, directory string, li
 		err := c.Delete(ctx, blobID, WithReference(site.GetReferenceName(local.id)))
 		if err == nil {
 			hasReference.Store(true)
-		} else if errors.Is(err, ErrNotFound) {
-			return nil
 		}
-		return err
+		return ignoreNotFound(err)
 	}
 	if err = visitManifestBlobs(ctx, local.manifest, list, deleteReference); err == nil {
 		err = deleteReference(ctx, local.id)

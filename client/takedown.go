@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,7 @@ import (
 	"net/url"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/vanterra/gimbal/internal/site"
 )
 
 // takedownConcurrency is the number of references that DeleteOwnerReferences deletes at once.
@@ -35,7 +36,8 @@ func (c *Client) ListBlobReferences(ctx context.Context, id ID) ([]ListedReferen
 }
 
 // DeleteOwnerReferences deletes the references that owner has to id at the time of the call, and returns them. Those of
-// other owners stay. The token needs the right to delete all. After an error, some references may remain.
+// other owners stay. If one is that of a site, it first deletes the owner's references of that site to its files; see DeleteAll.
+// The token needs the right to delete all. After an error, some references may remain.
 func (c *Client) DeleteOwnerReferences(ctx context.Context, id ID, owner string) ([]ListedReference, error) {
 	references, err := c.ListBlobReferences(ctx, id)
 	if err != nil {
@@ -43,19 +45,66 @@ func (c *Client) DeleteOwnerReferences(ctx context.Context, id ID, owner string)
 	}
 	// One that is not live may be the result of a failed deletion, which this one completes.
 	references = slices.DeleteFunc(references, func(listed ListedReference) bool { return listed.Owner != owner })
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(takedownConcurrency)
-	for _, listed := range references {
-		group.Go(func() error {
-			err := c.sendDeletion(ctx, id, url.Values{"owner": {owner}, "reference": {listed.Reference}}, options{})
-			if errors.Is(err, ErrNotFound) { // The record was that of a failed write, which is now cancelled.
-				return nil
-			}
-			return err
+	err = c.takeDownBlob(ctx, id, references, func() error {
+		return runConcurrently(ctx, len(references), takedownConcurrency, func(ctx context.Context, index int) error {
+			return c.deleteListedReference(ctx, id, references[index])
 		})
-	}
-	if err := group.Wait(); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(references, func(listed ListedReference) bool { return !listed.IsLive }), nil
+}
+
+// DeleteOwnerReference deletes one reference of owner, and no file of a site. The token needs the right to delete all.
+func (c *Client) DeleteOwnerReference(ctx context.Context, id ID, owner, name string) error {
+	return c.sendDeletion(ctx, id, url.Values{"owner": {owner}, "reference": {name}}, options{})
+}
+
+// DeleteAll deletes the references of every owner. The token needs the right to delete all.
+//
+// If id is a site, it first deletes that site's references to its files. It returns ErrManifestUnreadable if it cannot: it then
+// deletes nothing of a blocked site, and only the manifest of another owner's private one.
+func (c *Client) DeleteAll(ctx context.Context, id ID) error {
+	references, err := c.ListBlobReferences(ctx, id)
+	if err != nil {
+		return err
+	}
+	return c.takeDownBlob(ctx, id, references, func() error { return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{}) })
+}
+
+// takeDownBlob deletes the files of the sites among references, which are those of id, and then calls deleteReferences.
+func (c *Client) takeDownBlob(ctx context.Context, id ID, references []ListedReference, deleteReferences func() error) error {
+	siteReferences := slices.DeleteFunc(slices.Clone(references), func(listed ListedReference) bool {
+		return listed.Reference != site.GetReferenceName(id)
+	})
+	if len(siteReferences) == 0 {
+		return deleteReferences()
+	}
+	manifest, err := c.GetManifest(ctx, id)
+	switch {
+	case errors.Is(err, ErrInvalidManifest): // The blob has a site's reference name, but lists no files.
+		return deleteReferences()
+	case errors.Is(err, ErrNotFound) && !slices.ContainsFunc(siteReferences, isLiveAndPublic):
+		// The caller can never read this manifest, so keeping it would only keep the site's signed URLs working.
+		return cmp.Or(deleteReferences(), wrapManifestError(id, err))
+	case err != nil:
+		return wrapManifestError(id, err)
+	}
+	for _, listed := range siteReferences {
+		err := visitManifestBlobs(ctx, manifest, nil, func(ctx context.Context, fileID ID) error { return c.deleteListedReference(ctx, fileID, listed) })
+		if err != nil {
+			return err
+		}
+	}
+	return deleteReferences()
+}
+
+func isLiveAndPublic(listed ListedReference) bool {
+	return listed.IsLive && listed.Visibility == Public
+}
+
+// deleteListedReference deletes the reference to id that has the owner and name of listed. If it is absent, that cancels a failed write of it.
+func (c *Client) deleteListedReference(ctx context.Context, id ID, listed ListedReference) error {
+	return ignoreNotFound(c.DeleteOwnerReference(ctx, id, listed.Owner, listed.Reference))
 }

@@ -31,7 +31,7 @@ type referenceFlags struct {
 // termFlags describe the references that a command adds or renews, without their name.
 type termFlags struct {
 	TTL        ttlFlag `default:"none" placeholder:"D" help:"Time to live, such as 12h or 30d. Default: no expiry."`
-	Visibility *string `enum:"public,private" placeholder:"public|private" help:"A private reference lets only its owner read the blob. Default: public."`
+	Visibility *string `enum:"public,private" placeholder:"public|private" help:"A private reference lets only its owner read the blob. Default: that of the live reference, or else public; a new site has none."`
 }
 
 // newReferenceFlags describe the reference that a command adds or renews.
@@ -91,7 +91,7 @@ func (f clientFlags) findGateways(g *Globals) (urls []string, local manifest, er
 		err = errors.New("the local cluster has no gateway")
 	}
 	if err != nil {
-		return nil, manifest{}, fmt.Errorf("%w; start one with \"gimbal up\", or pass --dir or --gateway", err)
+		return nil, manifest{}, fmt.Errorf("%w; pass --gateway, or the --dir of a running \"gimbal up\"", err)
 	}
 	return urls, local, nil
 }

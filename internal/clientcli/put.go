@@ -58,6 +58,8 @@ func (c *putCommand) Run(ctx context.Context, g *Globals) error {
 		case file.Err == nil:
 			result := putResult{file.Certificate, newPathFields(file.Path)}
 			_, err = io.WriteString(output, c.formatResult(result, file.Certificate.ID.String()+"  "+path))
+		case errors.Is(file.Err, client.ErrVisibilityRequired):
+			err = addVisibilityHint(file.Err)
 		case len(files) == 1 || !isFileError(file.Err):
 			err = fmt.Errorf("put %s: %w", path, file.Err)
 		default:
@@ -83,9 +85,16 @@ func (c *putCommand) listFiles() []client.File {
 		}
 		found, skippedPaths := client.ListFiles(path)
 		files = append(files, found...)
-		warnOfSkippedPaths(skippedPaths)
+		warnOfSkippedPaths(skippedPaths, "not a regular file")
 	}
 	return files
+}
+
+func addVisibilityHint(err error) error {
+	if errors.Is(err, client.ErrVisibilityRequired) {
+		return fmt.Errorf("%w, with --visibility", err)
+	}
+	return err
 }
 
 // isFileError reports whether err concerns one file. Any other failure would repeat for the rest.

@@ -35,17 +35,30 @@ func (f siteFlags) printCertificate(certificate *client.Certificate, err error) 
 	return f.printResult(certificate, fmt.Sprintf("%s  %s  %s", certificate.ID, formatExpiry(certificate.ExpiresAt), certificate.Visibility))
 }
 
+type hiddenFileFlags struct {
+	IncludesHidden bool `name:"include-hidden" env:"-" help:"Include the files and directories whose names start with a dot. Without it, only .well-known is included."`
+}
+
+func (f hiddenFileFlags) appendOption(options ...client.Option) []client.Option {
+	if f.IncludesHidden {
+		return append(options, client.WithHiddenFiles())
+	}
+	return options
+}
+
 type sitePutCommand struct {
-	Directory string `arg:"" name:"directory" predictor:"file" help:"Directory to store, with its hidden files."`
+	Directory string `arg:"" name:"directory" predictor:"file" help:"Directory to store."`
 	termFlags
+	hiddenFileFlags
 	progressFlags
 	siteFlags
 }
 
 type sitePutResult struct {
 	*client.Certificate
-	FileCount int    `json:"file_count"`
-	URL       string `json:"url"`
+	FileCount    int      `json:"file_count"`
+	URL          string   `json:"url"`
+	SkippedPaths []string `json:"skipped_paths,omitempty"`
 }
 
 func (c *sitePutCommand) Run(ctx context.Context, g *Globals) error {
@@ -54,18 +67,18 @@ func (c *sitePutCommand) Run(ctx context.Context, g *Globals) error {
 		return err
 	}
 	bar := c.startProgressBar("put")
-	stored, err := gateway.PutSite(ctx, c.Directory, append(c.getOptions(), bar.getOption(), c.getParallelism())...)
+	stored, err := gateway.PutSite(ctx, c.Directory, c.appendOption(append(c.getOptions(), bar.getOption(), c.getParallelism())...)...)
 	if bar.stopRendering(); err != nil {
-		return err
+		return addVisibilityHint(err)
 	}
-	warnOfSkippedPaths(stored.SkippedPaths)
-	result := sitePutResult{stored.Certificate, len(stored.Manifest.Files), gateway.GetSiteURL(stored.ID, "", "")}
+	warnOfSkippedPaths(stored.SkippedPaths, "not a regular file, or hidden (see --include-hidden)")
+	result := sitePutResult{stored.Certificate, len(stored.Manifest.Files), gateway.GetSiteURL(stored.ID, "", ""), stored.SkippedPaths}
 	return c.printResult(result, fmt.Sprintf("%s  %d files  %s  %s", stored.ID, result.FileCount, stored.Visibility, result.URL))
 }
 
-func warnOfSkippedPaths(paths []string) {
+func warnOfSkippedPaths(paths []string, reason string) {
 	for _, path := range paths {
-		fmt.Fprintf(os.Stderr, "gimbal: skipped %s: not a regular file\n", formatPath(path))
+		fmt.Fprintf(os.Stderr, "gimbal: skipped %s: %s\n", formatPath(path), reason)
 	}
 }
 
@@ -126,6 +139,7 @@ func (c *siteExtendCommand) Run(ctx context.Context, g *Globals) error {
 type siteDeleteCommand struct {
 	ID   client.ID `arg:"" optional:"" help:"Site ID."`
 	From string    `env:"-" placeholder:"DIR" predictor:"file" help:"Instead of an ID, the directory that was stored. It needs no stored manifest."`
+	hiddenFileFlags
 	siteFlags
 }
 
@@ -139,11 +153,13 @@ func (c *siteDeleteCommand) Run(ctx context.Context, g *Globals) error {
 	}
 	id := c.ID
 	if c.From != "" {
-		id, err = gateway.DeleteSiteOfDirectory(ctx, c.From, c.getParallelism())
+		id, err = gateway.DeleteSiteOfDirectory(ctx, c.From, c.appendOption(c.getParallelism())...)
 	} else {
 		err = gateway.DeleteSite(ctx, id, c.getParallelism())
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrManifestUnreadable) {
+		return fmt.Errorf("%w; unless an earlier command has deleted them, pass the site's directory to --from", err)
+	} else if err != nil {
 		return err
 	}
 	return c.printResult(map[string]any{"blob_id": id, "deleted": true}, id.String()+"  deleted")

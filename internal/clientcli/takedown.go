@@ -43,8 +43,8 @@ func listLiveReferences(ctx context.Context, gateway *client.Client, id client.I
 
 type deleteCommand struct {
 	referenceFlags
-	Owner    *string `env:"-" help:"Delete all references of this owner, and no others. The token needs --allow-delete-all."`
-	All      bool    `env:"-" help:"Delete the references of every owner. The token needs --allow-delete-all."`
+	Owner    *string `env:"-" help:"Delete this owner's references, also those of a site to its files; with --reference, only that one. The token needs --allow-delete-all."`
+	All      bool    `env:"-" help:"Delete the references of every owner, also those of a site to its files. The token needs --allow-delete-all."`
 	IsForced bool    `name:"force" env:"-" help:"Let --all delete the references of other owners than the token's."`
 	blobArguments
 }
@@ -53,12 +53,14 @@ func (c *deleteCommand) Run(ctx context.Context, g *Globals) error {
 	switch {
 	case c.All && c.Reference != "":
 		return errors.New("--all excludes --reference")
-	case c.Owner != nil && (c.All || c.Reference != ""):
-		return errors.New("--owner excludes --all and --reference")
+	case c.Owner != nil && c.All:
+		return errors.New("--owner excludes --all")
 	}
 	return c.runForEachBlob(g, func(gateway *client.Client, id client.ID) (any, string, error) {
 		result, text := map[string]any{"blob_id": id, "deleted": true}, id.String()+"  deleted"
 		switch {
+		case c.Owner != nil && c.Reference != "":
+			return result, text, gateway.DeleteOwnerReference(ctx, id, *c.Owner, c.Reference)
 		case c.Owner != nil:
 			deleted, err := gateway.DeleteOwnerReferences(ctx, id, *c.Owner)
 			if err == nil && len(deleted) == 0 { // A misspelled owner must not pass for a takedown.
@@ -80,10 +82,8 @@ func (c *deleteCommand) Run(ctx context.Context, g *Globals) error {
 // checkOtherOwners returns errOtherOwners, with their names, if any owner but the token's has a live reference to id.
 func checkOtherOwners(ctx context.Context, gateway *client.Client, id client.ID) error {
 	references, err := listLiveReferences(ctx, gateway, id)
-	if errors.Is(err, client.ErrUnauthorized) {
+	if err != nil {
 		return err
-	} else if err != nil {
-		return fmt.Errorf("%w; --force deletes without this check", err)
 	}
 	token, err := gateway.DescribeToken(ctx)
 	if err != nil {

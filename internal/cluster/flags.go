@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -60,6 +61,10 @@ func (u *UpFlags) Resolve(directory string) (size Size, params blob.Params, isNe
 	if !isNew {
 		if err != nil {
 			return size, params, isNew, err
+		}
+		// Only AssignLocalAddresses gives a controller of a Spec its MetricsListen.
+		if slices.ContainsFunc(existing.Controllers, func(controller ProcessSpec) bool { return controller.MetricsListen == "" }) {
+			return size, params, isNew, fmt.Errorf("%s is the operator's directory of a cluster on other machines: choose another --dir for a local cluster", directory)
 		}
 		if u.Layout != "" && u.Layout != existing.Layout.Normalize() {
 			return size, params, isNew, fmt.Errorf("--layout is %s, but the cluster in %s was created with --layout %s: omit the flag, and run 'gimbal layout set %[1]s'",

@@ -186,27 +186,19 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 
 func (g *Gateway) handleExtend(w *responseWriter, r *http.Request) error {
 	query, err := g.parseBlobWrite(w, r, parameterTTL, parameterReference)
-	if errors.Is(err, errBlocked) {
-		err = g.checkReferenceIsPrivate(r, query)
-	}
-	if err != nil {
+	isBlocked := errors.Is(err, errBlocked)
+	if err != nil && !isBlocked {
 		return err
 	}
 	if !query.hasTTL {
 		return newMalformedError("extend needs the parameter ttl: a duration such as 720h, or none for no expiry")
 	}
+	query.RequiresPrivate = isBlocked
 	certificate, err := g.config.Uploader.Extend(r.Context(), query.Target, query.TTL)
-	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
-}
-
-// checkReferenceIsPrivate returns errBlocked unless query names a live private reference.
-func (g *Gateway) checkReferenceIsPrivate(r *http.Request, query writeQuery) error {
-	query.OnSigned = nil // A certificate is no write of the log.
-	certificate, err := g.config.Uploader.Certify(r.Context(), query.Target)
-	if errors.Is(err, upload.ErrNotFound) || err == nil && certificate.Record.GetRank().GetKind() != blob.KindPrivate {
-		return errBlocked
+	if isBlocked && errors.Is(err, upload.ErrNotFound) {
+		err = errBlocked
 	}
-	return err
+	return g.finishWrite(w, r, query, http.StatusOK, certificate, err)
 }
 
 func (g *Gateway) handlePublish(w *responseWriter, r *http.Request) error {

@@ -147,7 +147,7 @@ func TestHLSPlaysAsASiteAndByTheReleasedRecipe(t *testing.T) {
 	}
 	runScript("ffmpeg -f lavfi -i testsrc=s=160x120:r=5:d=70 -c:v libx264 -pix_fmt yuv420p -g 5 clip.mp4")
 	runScript("ffmpeg -i clip.mp4 -c copy -hls_time 6 -hls_playlist_type vod index.m3u8")
-	for _, root := range []string{"/v1/sites/" + runScript("gimbal site put .")[:64], "/v1/blobs/" + runScript(recipe)[:64]} {
+	for _, root := range []string{"/v1/sites/" + runScript("gimbal site put . --visibility public")[:64], "/v1/blobs/" + runScript(recipe)[:64]} {
 		require.Equal(t, runScript("ffmpeg -i clip.mp4 -f md5 -"), runScript("ffmpeg -i "+e.url+root+"/index.m3u8 -f md5 -"))
 	}
 }

@@ -64,8 +64,8 @@ func TestSiteCommandsActOnOneWholeSite(t *testing.T) {
 	files := map[string]string{
 		"index.html": "first", "a b/é 100%25?#.txt": "shared", "A B/copy": "shared", ".empty": "", "-.js.gz": "not gzip", "large": strings.Repeat(rand.Text(), 30_000),
 	}
-	first := runSiteCommand("put", writeTree(t, files), "--visibility", "private", "--ttl", "1h")[:64]
-	require.Equal(t, first, runSiteCommand("put", writeTree(t, files))[:64])
+	first := runSiteCommand("put", writeTree(t, files), "--visibility", "private", "--ttl", "1h", "--include-hidden")[:64]
+	require.Equal(t, first, runSiteCommand("put", writeTree(t, files), "--include-hidden")[:64])
 	files["index.html"] = "second"
 	requireFailure(t, "name the visibility", getArguments(creatorToken, "put", writeTree(t, files))...)
 	edge.sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("second")), nil).requireStatus(t, http.StatusNotFound)
@@ -73,7 +73,7 @@ func TestSiteCommandsActOnOneWholeSite(t *testing.T) {
 	transport := &countingTransport{}
 	library, err := client.New(client.Config{URL: c.Edges[0].URL, Token: creatorToken, HTTPClient: &http.Client{Transport: transport}})
 	require.NoError(t, err)
-	stored, err := library.PutSite(t.Context(), writeTree(t, files), client.WithVisibility(client.Private), client.WithTTL(time.Minute))
+	stored, err := library.PutSite(t.Context(), writeTree(t, files), client.WithVisibility(client.Private), client.WithTTL(time.Minute), client.WithHiddenFiles())
 	require.NoError(t, err)
 	require.EqualValues(t, 2, transport.transferCount.Swap(0), "only index.html and the manifest are new")
 	second := stored.ID.String()
@@ -112,8 +112,8 @@ func TestSiteCommandsActOnOneWholeSite(t *testing.T) {
 	requireFailure(t, "except for 1 blobs: certify "+largeID.String(), getArguments(creatorToken, "extend", second, "--ttl", "2h")...)
 	for range 2 {
 		runSiteCommand("publish", first)
-		runSiteCommand("delete", second)
 	}
+	runSiteCommand("delete", second)
 	waitForStatusCode(t, edge, http.MethodGet, secondRoot, http.StatusNotFound)
 	_, err = library.Stat(t.Context(), stored.Manifest.Files["index.html"].BlobID)
 	require.ErrorIs(t, err, client.ErrNotFound)
@@ -128,7 +128,7 @@ func TestSiteCommandsActOnOneWholeSite(t *testing.T) {
 	requireFailure(t, "backslash", getArguments(creatorToken, "put", writeTree(t, map[string]string{`a\b`: ""}))...)
 
 	// A link makes two names one directory, as a file system that ignores case does.
-	mixed, folded := runSiteCommand("put", writeTree(t, map[string]string{"a/x": "lower", "A/x": "upper"}))[:64], writeTree(t, map[string]string{"a/x": ""})
+	mixed, folded := runSiteCommand("put", writeTree(t, map[string]string{"a/x": "lower", "A/x": "upper"}), "--visibility", "public")[:64], writeTree(t, map[string]string{"a/x": ""})
 	require.NoError(t, os.Symlink("a", filepath.Join(folded, "A")))
 	requireFailure(t, "case-sensitive", getArguments(creatorToken, "get", mixed, "-o", folded)...)
 }
@@ -144,9 +144,9 @@ func TestSiteWithoutAReadableManifestIsDeletedByItsDirectory(t *testing.T) {
 	waitForContentStatus := func(content string, expected int) {
 		waitForStatusCode(t, edge, http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), expected)
 	}
-	requireSuccess(t, "", getArguments("put", writeTree(t, map[string]string{"a": "shared"}))...)
+	requireSuccess(t, "", getArguments("put", writeTree(t, map[string]string{"a": "shared"}), "--visibility", "public")...)
 	blocked := writeTree(t, map[string]string{"a": "shared", "b": "of the blocked site"})
-	blockedID := requireSuccess(t, "", getArguments("put", blocked)...)[:64]
+	blockedID := requireSuccess(t, "", getArguments("put", blocked, "--visibility", "public")...)[:64]
 	c.runOperatorCommand(t, "block", blockedID, computeID([]byte("refused")))
 	waitForContentStatus("refused", http.StatusUnavailableForLegalReasons)
 	unfinished := writeTree(t, map[string]string{"a": "of the unfinished site", "b": "refused"})

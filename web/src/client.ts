@@ -7,9 +7,11 @@ import {
   encodeManifest,
   formatHostLabel,
   listEntries,
+  type SiteEntry,
   type SiteFiles,
   type SiteUploadOptions,
   type SiteUrlOptions,
+  type StoredSite,
   visitEntries,
 } from "./site.js";
 import { addReference, computeBlobId, type StoredBlob, type UploadOptions, uploadContent } from "./upload.js";
@@ -32,6 +34,9 @@ export interface DownloadOptions {
   /** Called for each chunk. The bytes that it counts are not verified yet. */
   onProgress?: (progress: Progress) => void;
 }
+
+/** It is added to the TTL of a site's files, so that only a longer upload has to renew them after the manifest. */
+const fileExpiryMarginMs = 10_000;
 
 /** Reads and stores blobs through a gateway, or an edge in front of gateways. */
 export class GimbalClient {
@@ -80,13 +85,13 @@ export class GimbalClient {
 
   /**
    * Stores `files` and then their manifest, whose ID is the site's. With a token that may also read, it sends only new
-   * content, so a second call resumes the first.
+   * content, so a second call resumes the first. No file expires before the manifest.
    */
-  async putSite(files: SiteFiles, options: SiteUploadOptions): Promise<StoredBlob> {
+  async putSite(files: SiteFiles, options: SiteUploadOptions): Promise<StoredSite> {
     if (!options.visibility) {
       throw new TypeError('visibility is missing, expected "public" or "private"');
     }
-    const entries = listEntries(files);
+    const { entries, skippedPaths } = listEntries(files, options.includeHidden);
     await visitEntries(entries, async (entry) => {
       entry.id = await computeBlobId(entry.content, options.signal);
     });
@@ -95,18 +100,39 @@ export class GimbalClient {
     const settings = { ...options, ...this.#options, reference: `site/${id}`, onProgress: undefined };
     const distinctEntries = [...new Map(entries.map((entry) => [entry.id, entry])).values()];
     const total = { sentBytes: 0, totalBytes: distinctEntries.reduce((sum, { content }) => sum + content.size, 0) };
-    await visitEntries(distinctEntries, async ({ id, content }) => {
+    const fileTtl = options.ttl && options.ttl !== "none" ? `${fileExpiryMarginMs}ms${options.ttl}` : options.ttl;
+    const fileExpiriesMs = new Map<string, number>();
+    await visitEntries(distinctEntries, async (entry) => {
       let reportedBytes = 0;
       const onProgress = ({ sentBytes }: { sentBytes: number }) => {
         [total.sentBytes, reportedBytes] = [total.sentBytes + sentBytes - reportedBytes, sentBytes];
         options.onProgress?.({ ...total });
       };
-      if (!(await addReference(this.getUrl(id), settings))) {
-        await this.#uploadBlob(id, content, { ...settings, onProgress });
-      }
-      onProgress({ sentBytes: content.size });
+      fileExpiriesMs.set(entry.id, await this.#storeFile(entry, { ...settings, ttl: fileTtl, onProgress }));
+      onProgress({ sentBytes: entry.content.size });
     });
-    return this.#uploadBlob(id, manifest, settings);
+    const stored = await this.#uploadBlob(id, manifest, settings);
+    const expiryMs = getExpiryMs(stored);
+    await visitEntries(distinctEntries, async (entry) => {
+      let fileExpiryMs = fileExpiriesMs.get(entry.id) ?? 0;
+      // A local clock that is ahead gives too short a TTL, so each attempt adds at least as much as all earlier ones.
+      for (
+        let addedMs = fileExpiryMarginMs;
+        fileExpiryMs < expiryMs;
+        addedMs += Math.max(expiryMs - fileExpiryMs, addedMs)
+      ) {
+        const ttl = stored.expiresAt ? `${Math.max(expiryMs - Date.now(), 0) + addedMs}ms` : "none";
+        fileExpiryMs = await this.#storeFile(entry, { ...settings, ttl });
+      }
+    });
+    return { ...stored, skippedPaths };
+  }
+
+  /** Adds or renews the reference to a site's file, and resolves to its expiry. */
+  async #storeFile({ id, content }: SiteEntry, options: UploadOptions & { stallTimeoutMs: number }): Promise<number> {
+    return getExpiryMs(
+      (await addReference(this.getUrl(id), options)) ?? (await this.#uploadBlob(id, content, options)),
+    );
   }
 
   /** Stores `content` under a reference of the token's owner. It retries after refusals and interruptions. */
@@ -160,6 +186,10 @@ export class GimbalClient {
       }
     }
   }
+}
+
+function getExpiryMs({ expiresAt }: StoredBlob): number {
+  return expiresAt?.getTime() ?? Infinity;
 }
 
 function getSignedPrefix(token: string): string {

@@ -1,5 +1,5 @@
 import contentTypes from "./content-types.json" with { type: "json" };
-import type { UploadOptions } from "./upload.js";
+import type { StoredBlob, UploadOptions } from "./upload.js";
 
 /** The files of a site by path, or those of an `<input webkitdirectory>`, whose common directory is the site's root. */
 export type SiteFiles = Map<string, Blob> | Iterable<File>;
@@ -7,6 +7,13 @@ export type SiteFiles = Map<string, Blob> | Iterable<File>;
 export interface SiteUploadOptions extends Omit<UploadOptions, "reference"> {
   /** It has no default, since that of a blob would publish the new files of a private site's next version. */
   visibility: "public" | "private";
+  /** Includes the files and directories whose names start with a dot. Without it, only `.well-known` is included. */
+  includeHidden?: boolean;
+}
+
+export interface StoredSite extends StoredBlob {
+  /** The hidden files that the site omits. */
+  skippedPaths: string[];
 }
 
 export interface SiteUrlOptions {
@@ -27,12 +34,19 @@ const [maxFileCount, maxPathSize, maxManifestSize] = [250_000, 1024, 2 ** 26];
 /** Browsers open six connections to a host. */
 const parallelism = 6;
 
+/** `Icon\r` is the hidden icon of a macOS directory. The names `.` and `..` are not hidden but invalid. */
+function isHidden(path: string): boolean {
+  return path.split("/").some((name) => (/^\.(?!\.?$)/.test(name) && name !== ".well-known") || name === "Icon\r");
+}
+
 /** Returns entries without IDs, in the order of their paths' bytes. */
-export function listEntries(files: SiteFiles): SiteEntry[] {
-  const pairs: [string, Blob][] =
+export function listEntries(files: SiteFiles, includeHidden = false): { entries: SiteEntry[]; skippedPaths: string[] } {
+  const allPairs: [string, Blob][] =
     files instanceof Map
       ? [...files]
       : Array.from(files, (file) => [file.webkitRelativePath.replace(/^[^/]*\//, "") || file.name, file]);
+  const isSkipped = (path: string) => !includeHidden && isHidden(path);
+  const pairs = allPairs.filter(([path]) => !isSkipped(path));
   if (pairs.length < 1 || pairs.length > maxFileCount) {
     throw new RangeError(`the site has ${pairs.length} files, expected 1 to ${maxFileCount}`);
   }
@@ -49,7 +63,8 @@ export function listEntries(files: SiteFiles): SiteEntry[] {
     paths.add(path);
     return { path, content, id: "", sortKey };
   });
-  return entries.sort((a, b) => (a.sortKey < b.sortKey ? -1 : 1));
+  entries.sort((a, b) => (a.sortKey < b.sortKey ? -1 : 1));
+  return { entries, skippedPaths: allPairs.map(([path]) => path).filter(isSkipped) };
 }
 
 function describeFile(path: string): { content_type: string; content_encoding?: string } {

@@ -45,20 +45,22 @@ function formatQuery({ ttl, reference, visibility }: UploadOptions): URLSearchPa
   return new URLSearchParams(parameters as string[][]);
 }
 
-/** Resolves to whether the blob at `blobUrl` got its reference without an upload. An upload may follow any failure. */
+/** Resolves to the reference that the blob at `blobUrl` got without an upload, if any. An upload may follow any failure. */
 export async function addReference(
   blobUrl: string,
   options: UploadOptions & { stallTimeoutMs: number },
-): Promise<boolean> {
+): Promise<StoredBlob | undefined> {
   const controller = new AbortController();
   const timer = startTimer(() => controller.abort(), options.stallTimeoutMs);
-  const response = await fetch(`${blobUrl}/references?${formatQuery(options)}`, {
+  const stored = await fetch(`${blobUrl}/references?${formatQuery(options)}`, {
     method: "POST",
     headers: { Authorization: `Bearer ${options.token}`, "X-Verify-Slivers": "true" },
     signal: AbortSignal.any([controller.signal, options.signal ?? controller.signal]),
-  }).catch(() => undefined);
+  })
+    .then(async (response) => (response.status === 201 ? parseStoredBlob(await response.json()) : undefined))
+    .catch(() => undefined);
   clearTimeout(timer);
-  return response?.status === 201;
+  return stored;
 }
 
 /** Makes one attempt to store `content` at `blobUrl`, which ends with `id`. */
@@ -80,8 +82,14 @@ export async function uploadContent(
   if (body.blob_id !== id) {
     throw new GimbalError("invalid_response", `the response names the blob ${body.blob_id}, expected ${id}`);
   }
+  return parseStoredBlob(body);
+}
+
+type ResponseBody = Omit<StoredBlob, "id" | "expiresAt"> & { blob_id: string; expires_at: string | null };
+
+function parseStoredBlob(body: ResponseBody): StoredBlob {
   return {
-    id,
+    id: body.blob_id,
     size: body.size,
     owner: body.owner,
     reference: body.reference,

@@ -202,7 +202,7 @@ test("the browser and the command give a directory the same ID, and the browser 
     );
   expect(await putPaths(paths)).toBe(await putSite(await writeDirectory(files), "public"));
   await putPaths([...paths, "new"]);
-  expect(uploadCount).toBe(paths.length + 3);
+  expect(uploadCount).toBe(paths.length + 2);
   for (const invalid of [
     [],
     ["../a"],
@@ -216,6 +216,38 @@ test("the browser and the command give a directory the same ID, and the browser 
   ]) {
     await expect(putPaths(invalid)).rejects.toThrow(/TypeError|RangeError/);
   }
+});
+
+// Bugs 7252 and 7255.
+test("the browser omits hidden files, and lets no file expire before its site", async () => {
+  const origin = await startSite();
+  onTestFinished(() => origin.stop());
+  const page = await openPage(origin.url);
+  const paths = ["page", ".well-known/a", ".env", "lib/.git/config"];
+  const putPaths = (ttl: string, includeHidden = false) =>
+    page.evaluate(
+      async ({ url, paths, options }) => {
+        const files = new Map(paths.map((path) => [path, new Blob([`expiring ${path}`])]));
+        return new gimbal.GimbalClient(url).putSite(files, { ...options, visibility: "public" });
+      },
+      { url: cluster.url, paths, options: { token: cluster.token, ttl, includeHidden } },
+    );
+  const { id, skippedPaths, expiresAt } = await putPaths("1h");
+  expect(skippedPaths).toEqual(paths.slice(2));
+  const manifest = await (await fetch(`${cluster.url}/v1/blobs/${id}`)).json();
+  expect(Object.keys(manifest.files)).toEqual([".well-known/a", "page"]);
+  const sendRequest = (method: string, suffix: string) =>
+    fetch(`${cluster.url}/v1/blobs/${manifest.files.page.blob_id}${suffix}?reference=site/${id}`, {
+      method,
+      headers: { Authorization: `Bearer ${cluster.token}` },
+    });
+  const getFileExpiryMs = async () => Date.parse((await (await sendRequest("GET", "/certificate")).json()).expires_at);
+  expect(await getFileExpiryMs()).toBeGreaterThanOrEqual(Number(expiresAt));
+
+  expect((await sendRequest("DELETE", "")).status).toBe(204);
+  expect((await putPaths("10m")).expiresAt).toEqual(expiresAt);
+  expect(await getFileExpiryMs()).toBeGreaterThanOrEqual(Number(expiresAt));
+  expect((await putPaths("10m", true)).skippedPaths).toEqual([]);
 });
 
 test("in the example, a creator uploads a game, and a buyer's URL works from the launch time on", async () => {

@@ -30,6 +30,8 @@ type Target struct {
 	Reference blob.Reference
 	// ExcludesLegacy keeps the legacy reference from standing in for a missing one.
 	ExcludesLegacy bool
+	// RequiresPrivate makes Extend, Certify and Publish return ErrNotFound for a public reference.
+	RequiresPrivate bool
 	// CheckAccess, if set, is called before a record is signed. Its error is returned unchanged.
 	CheckAccess func() error
 	// ConfirmCaller, if set, returns nil only if the caller was waiting for the result at some time during the call.
@@ -160,7 +162,7 @@ func newRecommit(target Target, edit func(*plan)) operation {
 			// A live record that a quorum lacks is an incomplete commit, which may still be certified.
 			if tally.IsAbsent() && tally.HasOwnRecord() && !tally.Record.IsLive(tally.GetNodeTime()) {
 				return plan{}, ErrReferenceEnded
-			} else if tally.IsAbsent() {
+			} else if tally.IsAbsent() || target.RequiresPrivate && !tally.LiveRecord.IsPrivate() {
 				return plan{}, ErrNotFound
 			}
 			result := plan{record: *tally.LiveRecord, kind: tally.LiveRecord.GetRank().GetKind(), precondition: tally.LiveRecord}
