@@ -34,8 +34,8 @@ type commandLine struct {
 	CreateBackupKey createBackupKeyCommand `cmd:"" help:"Create the key for the backups that an SQLite catalog stores in the cluster, and print its public key."`
 	FetchBackup     fetchBackupCommand     `cmd:"" help:"Replace a lost SQLite catalog with a backup from the cluster."`
 	FinishRestore   finishRestoreCommand   `cmd:"" help:"Make a restored catalog agree with the cluster. Run it before serve."`
-	Prune           pruneCommand           `cmd:"" help:"Delete the references that failed writes have left in the cluster."`
-	Orphans         orphansCommand         `cmd:"" help:"List or delete the content that a restore has left without a key."`
+	Prune           pruneCommand           `cmd:"" help:"Find the content that has no key, as after a failed write, and keep it as orphans."`
+	Orphans         orphansCommand         `cmd:"" help:"List or delete the content that a restore or prune has found without a key."`
 	Version         kong.VersionFlag       `env:"-" help:"Print the version."`
 }
 
@@ -84,12 +84,31 @@ func (g *globals) openKeys(ctx context.Context, mayCreate bool) (*catalog.Catalo
 		return nil, fmt.Errorf("open the catalog: %w", err)
 	case !mayCreate:
 		return nil, fmt.Errorf("%w: check --dir and --catalog, or create one with \"gimbal-s3 key create\"", err)
-	case g.Catalog == "":
-		if err := os.MkdirAll(g.Directory, 0o700); err != nil {
+	default:
+		if err := g.createCatalog(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return catalog.OpenKeys(ctx, location)
+}
+
+// createCatalog gives the new catalog its ID and its first checkpoint at once, so that every copy has the same ones.
+func (g *globals) createCatalog(ctx context.Context) error {
+	if g.Catalog == "" {
+		if err := os.MkdirAll(g.Directory, 0o700); err != nil {
+			return err
+		}
+	}
+	created, err := catalog.Open(ctx, g.getLocation())
+	if err != nil {
+		return err
+	}
+	description := "the database of --catalog" // Its URL may have a password.
+	if !catalog.IsURL(g.getLocation()) {
+		description, _ = filepath.Abs(g.getLocation())
+	}
+	fmt.Fprintf(os.Stderr, "Created a new, empty catalog in %s. To add a key to an existing one, pass the --dir or --catalog of its server.\n", description)
+	return created.Close()
 }
 
 func main() {

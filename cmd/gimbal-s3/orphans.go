@@ -8,8 +8,8 @@ import (
 )
 
 type orphansCommand struct {
-	List  listOrphansCommand  `cmd:"" help:"Print the blob ID and the owner of each object that a restore has left without a key."`
-	Purge purgeOrphansCommand `cmd:"" help:"Make serve delete the content of all those objects now, and what prune has released. This cannot be undone."`
+	List  listOrphansCommand  `cmd:"" help:"Print the blob ID and the owner of each object that a restore or prune has found without a key."`
+	Purge purgeOrphansCommand `cmd:"" help:"Make serve delete the content of all those objects now. This cannot be undone."`
 }
 
 type listOrphansCommand struct{}

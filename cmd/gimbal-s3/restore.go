@@ -31,9 +31,12 @@ func (f comparisonFlags) getComparisonConfig(g *globals, source *catalog.Catalog
 	}, err
 }
 
-func (f comparisonFlags) printSummary(ctx context.Context, source *catalog.Catalog, summary restore.Summary, garbageOutcome string) error {
-	fmt.Fprintf(os.Stderr, "Checked %d objects: %d dropped, %d withdrawn. Of the references without an object, %d %s and %d unpublished.\n",
-		summary.ObjectCount, summary.DroppedCount, summary.WithdrawnCount, summary.GarbageCount, garbageOutcome, summary.GrantCount)
+func (f comparisonFlags) printSummary(ctx context.Context, source *catalog.Catalog, summary restore.Summary) error {
+	fmt.Fprintf(os.Stderr, "Checked %d objects: %d dropped, %d withdrawn. Of the references without an object, %d kept as orphans and %d unpublished.\n",
+		summary.ObjectCount, summary.DroppedCount, summary.WithdrawnCount, summary.GarbageCount, summary.GrantCount)
+	if summary.RepairedCount > 0 {
+		fmt.Fprintf(os.Stderr, "Gave %d objects a new private reference.\n", summary.RepairedCount)
+	}
 	if summary.UnknownCount > 0 {
 		fmt.Fprintf(os.Stderr, "Left alone %d references that an earlier release wrote for this or another catalog, of which %d are public; "+
 			"\"gimbal list --by reference\" shows them.\n", summary.UnknownCount, summary.UnknownPublicCount)
@@ -102,7 +105,7 @@ func (c *finishRestoreCommand) finishRestore(ctx context.Context, g *globals, re
 	if err != nil {
 		return err
 	}
-	return c.printSummary(ctx, restored, summary, "kept as orphans")
+	return c.printSummary(ctx, restored, summary)
 }
 
 type pruneCommand struct {
@@ -119,8 +122,8 @@ func (c *pruneCommand) Validate() error {
 }
 
 func (pruneCommand) Help() string {
-	return "It refuses an outdated copy of the catalog. A running instance executes the deletions, those of private " +
-		"references after --retention. It leaves the orphans of a restore alone."
+	return "It refuses an outdated copy of the catalog. It prints a line for each object that it gives a new reference, and for each blob " +
+		`without an object that it unpublishes or keeps as an orphan. Only "gimbal-s3 orphans purge" deletes an orphan.`
 }
 
 func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
@@ -136,7 +139,7 @@ func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
 	defer source.Close()
 	service, err := c.newServiceClient(ctx, local)
 	if err == nil {
-		err = restore.CheckCatalog(ctx, source, service)
+		err = restore.Check{Catalog: source, Service: service, IsDryRun: c.IsDryRun}.VerifyCatalog(ctx)
 	}
 	if err != nil {
 		return err
@@ -149,5 +152,5 @@ func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
 	if err != nil {
 		return err
 	}
-	return c.printSummary(ctx, source, summary, "released")
+	return c.printSummary(ctx, source, summary)
 }

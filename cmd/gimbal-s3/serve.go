@@ -107,7 +107,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err != nil {
 		return err
 	}
-	// An instance starts while the cluster is down, unless it would have to migrate the catalog with an unchecked token.
+	// An instance listens while the cluster is down, unless it would have to migrate the catalog with an unchecked token.
 	tokenErr := s3.CheckServiceToken(ctx, server.Gateway)
 	if server.Catalog, err = g.openCatalog(ctx, tokenErr == nil); err != nil {
 		return errors.Join(err, tokenErr)
@@ -119,17 +119,24 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err := os.MkdirAll(server.SpoolDirectory, 0o700); err != nil {
 		return err
 	}
-	if tokenErr == nil && isCatalogOutdated(ctx, server.Catalog, server.Gateway) && local == nil {
+	verifier, err := newCatalogVerifier(server.Catalog, server.Gateway)
+	if err != nil {
+		return err
+	}
+	if server.CatalogVerified = verifier.verified; tokenErr == nil && errors.Is(verifier.verifyCatalog(ctx), restore.ErrOutdated) && local == nil {
 		return restore.ErrOutdated
 	}
 	if local != nil {
 		if server.Gateway, err = c.prepareLocalCatalog(ctx, g, server.Catalog, local); err != nil {
 			return err
 		}
+		if err := verifier.setGateway(server.Gateway); err != nil {
+			return err
+		}
 	}
 	ctx, stopServer := context.WithCancelCause(ctx)
 	defer stopServer(nil)
-	stopBackups, err := startBackupTasks(ctx, server.Catalog, server.Gateway, backupConfig, logger, stopServer)
+	stopBackups, err := startBackupTasks(ctx, verifier, server.Gateway, backupConfig, logger, stopServer)
 	if err != nil {
 		return err
 	}
@@ -139,7 +146,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err != nil {
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}
-	metrics := &http.Server{Handler: newMetricsHandler(&isReady), ReadHeaderTimeout: 10 * time.Second}
+	metrics := &http.Server{Handler: newMetricsHandler(func() bool { return isReady.Load() && verifier.isVerified() }), ReadHeaderTimeout: 10 * time.Second}
 	go metrics.Serve(listener) //nolint:errcheck // It ends at Close.
 	defer metrics.Close()
 	context.AfterFunc(ctx, func() { isReady.Store(false) })
@@ -149,13 +156,13 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	return err
 }
 
-func newMetricsHandler(isReady *atomic.Bool) http.Handler {
+func newMetricsHandler(isReady func() bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !isReady.Load() {
+		if !isReady() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})

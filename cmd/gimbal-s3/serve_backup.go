@@ -70,18 +70,6 @@ func (c *serveCommand) prepareLocalCatalog(ctx context.Context, g *globals, serv
 	return c.getServiceConfig(local)
 }
 
-// isCatalogOutdated returns false if the cluster does not answer in time. keepRecords then repeats the check.
-func isCatalogOutdated(ctx context.Context, served *catalog.Catalog, gateway client.Config) bool {
-	service, err := client.New(gateway)
-	if err != nil {
-		return false
-	}
-	defer service.Close()
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	return errors.Is(restore.CheckCatalog(ctx, served, service), restore.ErrOutdated)
-}
-
 // keepRecords stores the catalog's records and updates its checkpoint, and calls onAttempt after each attempt. It returns
 // restore.ErrOutdated, or nil after ctx has ended.
 func keepRecords(ctx context.Context, served *catalog.Catalog, service *client.Client, logger *slog.Logger, onAttempt func()) error {
@@ -107,11 +95,13 @@ func keepRecords(ctx context.Context, served *catalog.Catalog, service *client.C
 	return nil
 }
 
-// startBackupTasks runs keepRecords, whose error it passes to stopServer, and the backups of config unless that is nil. It
-// returns after the first attempt at the records, so that a cluster which refuses writes delays no read. stop waits for the tasks.
+// startBackupTasks verifies the catalog. It then runs keepRecords, and the backups of config unless that is nil. It passes
+// restore.ErrOutdated to stopServer. It waits for the first attempt at the records for at most recordTimeout, so that a
+// cluster which refuses writes delays no read. stop waits for the tasks.
 func startBackupTasks(
-	ctx context.Context, served *catalog.Catalog, gateway client.Config, config *backup.Config, logger *slog.Logger, stopServer func(error),
+	ctx context.Context, verifier *catalogVerifier, gateway client.Config, config *backup.Config, logger *slog.Logger, stopServer func(error),
 ) (stop func(), _ error) {
+	served := verifier.check.Catalog
 	if isBackup, err := served.IsBackup(ctx); isBackup || err != nil {
 		return func() {}, err // Serve refuses a backup, whose token must stay unrecorded for its restore.
 	}
@@ -123,11 +113,18 @@ func startBackupTasks(
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
 	isAttempted := make(chan struct{}, 1)
-	tasks.Go(func() { stopServer(keepRecords(ctx, served, service, logger, func() { wait.SendSignal(isAttempted) })) })
-	if config != nil {
-		config.Catalog, config.Service, config.Logger = served, service, logger
-		tasks.Go(func() { backup.NewScheduler(*config).Run(ctx) })
-	}
+	onAttempt := func() { wait.SendSignal(isAttempted) }
+	tasks.Go(func() {
+		if err := verifier.waitUntilVerified(ctx, logger, onAttempt); err != nil {
+			stopServer(err)
+			return
+		}
+		if config != nil {
+			config.Catalog, config.Service, config.Logger = served, service, logger
+			tasks.Go(func() { backup.NewScheduler(*config).Run(ctx) })
+		}
+		stopServer(keepRecords(ctx, served, service, logger, onAttempt))
+	})
 	select {
 	case <-isAttempted:
 	case <-time.After(recordTimeout):

@@ -49,7 +49,7 @@ func FindS3Executable() string {
 	return ""
 }
 
-// StartS3 runs executable in front of the gateways, which must be ready, and returns once it serves. An empty listen
+// StartS3 runs executable in front of the gateways, which must be ready, and returns once it listens. An empty listen
 // means the default address. gatewayListen is StartOptions.GatewayListen.
 func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen string) error {
 	address, err := c.chooseS3Address(listen, gatewayListen)
@@ -97,7 +97,7 @@ func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen
 		if !c.s3.IsRunning() {
 			return nil
 		}
-		return expectStatus(ctx, client, getURL(metricsAddress)+"/readyz", "", http.StatusOK)
+		return expectStatus(ctx, client, getURL(address)+"/_healthz", "", http.StatusOK)
 	})
 	if err == nil && !c.s3.IsRunning() {
 		return c.s3.getExitError()

@@ -35,6 +35,8 @@ const (
 // Config configures Serve.
 type Config struct {
 	Catalog *catalog.Catalog
+	// CatalogVerified is closed once Catalog is known to be the current copy. Until then, requests get 503 and no task runs.
+	CatalogVerified <-chan struct{}
 	// Gateway is the configuration of the cluster's clients, with the service token.
 	Gateway client.Config
 	Listen  string
@@ -149,7 +151,8 @@ func Serve(ctx context.Context, config Config) error {
 	server, err := s3api.New(b, root, region, b.accounts, b.observer, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
 		s3api.WithConcurrencyLimiter(int(limits.connectionCount), maxConnectionCount),
-		s3api.WithMiddleware("/", b.handleRequest), s3api.WithWrapListener(b.wrapListener),
+		s3api.WithMiddleware("/", b.handleRequest), s3api.WithMiddleware("/", b.requireVerifiedCatalog),
+		s3api.WithWrapListener(b.wrapListener),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			close(isListening)
 			config.OnListen(addresses[0])
@@ -164,7 +167,7 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	case <-isListening:
 	}
-	b.startTasks()
+	b.tasks.Go(b.startTasksOnceVerified)
 	select {
 	case err := <-served:
 		return err

@@ -20,7 +20,7 @@ import (
 func (s *s3Server) pruneReferences(t *testing.T) {
 	output, err := s.runServiceCommand("prune", "--min-age=0s")
 	require.NoError(t, err, output)
-	s.waitUntilCollected(t)
+	s.purgeOrphans(t)
 }
 
 func TestS3KeepsDeletedContentPrivatelyUntilItsBucketIsPurged(t *testing.T) {

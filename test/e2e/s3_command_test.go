@@ -10,7 +10,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/port/porttest"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -19,8 +18,7 @@ func TestS3ArgumentsKeepInvalidUTF8(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the file system may refuse names that are not UTF-8")
 	}
-	// A backup needs no gateway.
-	server := startS3Server(t, startCluster(t, t.TempDir(), smallClusterFlags...), "http://"+porttest.ReserveAddress(t, "127.0.0.1"), catalogtest.NewSQLiteLocation(t))
+	server := startS3Setup(t, catalogtest.NewSQLiteLocation(t)).server
 	path := filepath.Join(t.TempDir(), "caf\xe9.db")
 	output, err := server.runCommand("backup", path)
 	require.NoError(t, err, output)

@@ -262,6 +262,8 @@ func TestS3KeysAreLinearizableWhileProcessesCrash(t *testing.T) {
 		sharedFlags := server.command.Args[slices.Index(server.command.Args, "--token-file"):]
 		output, err := exec.Command(server.command.Args[0], append([]string{"prune", "--min-age=0s"}, sharedFlags...)...).CombinedOutput()
 		require.NoError(collect, err, "%s", output)
+		output, err = exec.Command(server.command.Args[0], "orphans", "purge", "--dir", sharedFlags[slices.Index(sharedFlags, "--dir")+1]).CombinedOutput()
+		require.NoError(collect, err, "%s", output)
 		isOfPart := func(reference listedReference) bool { return strings.HasPrefix(reference.Name, "s3-part/") } // Those expire.
 		require.Len(collect, slices.DeleteFunc(c.listObjectReferences(t, collect), isOfPart), len(listing.Contents))
 	})

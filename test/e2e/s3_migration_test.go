@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"database/sql"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -170,6 +172,11 @@ func TestS3MigrationKeepsAWithdrawalThatAnEarlierRestoreHasLost(t *testing.T) {
 		require.Contains(c, old.server.process.getOutput(), "checked all restored objects")
 	})
 	old.server.process.stopWithSignal(t, syscall.SIGTERM)
+	// A catalog with this mark needs finish-restore. A dump that was served without it has none.
+	database, err := sql.Open("sqlite", backupPath)
+	require.NoError(t, err)
+	_, err = database.Exec("DELETE FROM restores")
+	require.NoError(t, errors.Join(err, database.Close()))
 
 	isHeld, resumeMigration := old.proxy.holdWrites(t, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/references") })
 	s := old.startUpgradedServer(t)

@@ -158,7 +158,8 @@ func TestS3RestoreKeepsAnObjectPublicOnlyIfItHasStayedSo(t *testing.T) {
 		require.NoError(t, b.deleteObject(key))
 		s.requireAnonymousStatuses(t, "/bucket/"+key, []byte(key), http.StatusForbidden, http.StatusNotFound)
 	}
-	s.server.pruneReferences(t)
+	output, err = s.server.runServiceCommand("prune", "--min-age=0s")
+	require.NoError(t, err, output)
 	_, err = s.server.runCommand("purge", "")
 	require.Error(t, err)
 	s.server.waitUntilCollected(t)

@@ -95,7 +95,7 @@ func (s *Scheduler) storeChanges(ctx context.Context) error {
 		return err
 	}
 	// An outdated copy must not become the newest backup.
-	if err := restore.CheckCatalog(ctx, s.config.Catalog, s.config.Service); err != nil {
+	if err := (restore.Check{Catalog: s.config.Catalog, Service: s.config.Service}).VerifyCatalog(ctx); err != nil {
 		return err
 	}
 	parts, err := s.config.Catalog.ListBackupParts(ctx)

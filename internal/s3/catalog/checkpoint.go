@@ -15,6 +15,12 @@ import (
 // legacyCatalogID stands in the first checkpoint of a catalog of 81d8f49, whose copies each get another ID.
 const legacyCatalogID = "legacy"
 
+// The values of Checkpoint.Era in a first checkpoint.
+const (
+	initialEra  int64 = -1
+	restoredEra int64 = -2
+)
+
 // Checkpoint is the current checkpoint of a catalog.
 type Checkpoint struct {
 	Name string
@@ -33,6 +39,9 @@ func (c *Checkpoint) GetReference() Reference {
 
 // IsFirst reports whether the checkpoint was named without the cluster, at the creation or a restore of the catalog.
 func (c *Checkpoint) IsFirst() bool { return c.Era < 0 }
+
+// IsInitial reports whether the catalog has neither served nor been restored, so that a copy of it may have another ID.
+func (c *Checkpoint) IsInitial() bool { return c.Era == initialEra }
 
 // GetUsageReference returns the permanent record that follows checkpoint, a reference of a CheckpointRecord, on its blob.
 func GetUsageReference(checkpoint Reference) Reference {
@@ -83,6 +92,12 @@ func (c *Catalog) MarkOutdated(ctx context.Context, ended *Checkpoint) (isOutdat
 		return err
 	})
 	return isOutdated && err == nil, err
+}
+
+// IsCheckpointCurrent is MarkOutdated without its change.
+func (c *Catalog) IsCheckpointCurrent(ctx context.Context, checkpoint *Checkpoint) (bool, error) {
+	current, err := c.GetCheckpoint(ctx)
+	return err == nil && current.Name == checkpoint.Name, err
 }
 
 func (c *Catalog) newCheckpointName() string {

@@ -65,12 +65,12 @@ func (c *Catalog) VisitTombstones(ctx context.Context, visit func([]Entry) error
 	}, visit)
 }
 
-// QueueUnnamedReferences queues references that no row names or ever will: retention references as garbage, and a
+// QueueUnnamedReferences queues references that no row names or ever will: retention references as orphans, and a
 // tombstone for each of grants.
 func (c *Catalog) QueueUnnamedReferences(ctx context.Context, retentionReferences, grants []Reference) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		for _, reference := range retentionReferences {
-			if err := t.queueGarbage("", reference, time.Now()); err != nil {
+			if err := t.queueGarbage("", reference, neverDue); err != nil {
 				return err
 			}
 		}
@@ -81,4 +81,29 @@ func (c *Catalog) QueueUnnamedReferences(ctx context.Context, retentionReference
 		}
 		return nil
 	})
+}
+
+// ReplaceRetentionReference makes row name the live private reference called name, and queues its previous one as garbage.
+// If a write has replaced the row meanwhile, it queues name instead and returns false.
+func (c *Catalog) ReplaceRetentionReference(ctx context.Context, row ObjectRow, name string) (isReplaced bool, err error) {
+	err = c.changeKey(ctx, &row.Bucket, row.Object.Key, func(t *transaction) error {
+		parsed, _ := ParseName(name)
+		if err := t.checkSequence(parsed.Sequence); err != nil { // A concurrent prune may have made it an orphan.
+			return err
+		}
+		current, err := t.findObject(&row.Bucket, row.Object.Key)
+		if err != nil {
+			return err
+		}
+		if isReplaced = current != nil && current.Reference == row.Object.Reference; !isReplaced {
+			return t.queueGarbage(row.Bucket.Name, Reference{name, row.Object.BlobID, row.Bucket.Owner}, time.Now())
+		}
+		next := *current
+		next.Reference, next.IsLegacy = name, false
+		if err := t.queueGarbage(row.Bucket.Name, Reference{current.Reference, current.BlobID, row.Bucket.Owner}, time.Now()); err != nil {
+			return err
+		}
+		return t.saveObject(&row.Bucket, &next)
+	})
+	return isReplaced && err == nil, err
 }

@@ -54,17 +54,25 @@ func ParseRecord(reference Reference) (_ Record, isRecord bool) {
 	return Record{fields[0], RecordKind(fields[1]), fields[2]}, true
 }
 
-// ListIdentifyingRecords returns the records of the oldest bucket and the oldest access key. A backup that has any of the
-// catalog's buckets or keys has one of those two.
-func (c *Catalog) ListIdentifyingRecords(ctx context.Context) (records []Record, _ error) {
-	bucket, err := queryRow[Bucket](ctx, c, nil, selectBuckets+" ORDER BY created_at LIMIT 1")
+// GetIdentityContent returns the content of the blob of a BucketRecord or KeyRecord. It has no catalog ID, so that a copy
+// with another one finds the blob without a listing.
+func (r Record) GetIdentityContent() []byte {
+	r.CatalogID = legacyCatalogID
+	return []byte(r.GetName())
+}
+
+// ListIdentifyingRecords returns up to limit records each of the buckets and the access keys, the oldest first. A backup that
+// has any of the catalog's buckets or keys has its oldest bucket or its oldest key.
+func (c *Catalog) ListIdentifyingRecords(ctx context.Context, limit int64) (records []Record, _ error) {
+	buckets, err := queryRows[Bucket](ctx, c, selectBuckets+" ORDER BY created_at LIMIT $1", limit)
 	if err != nil {
 		return nil, err
-	} else if bucket != nil {
+	}
+	for _, bucket := range buckets {
 		records = append(records, Record{c.id, BucketRecord, strconv.FormatInt(bucket.ID, 10)})
 	}
-	key, err := queryRow[Key](ctx, c, nil, selectKeys+" ORDER BY created_at LIMIT 1")
-	if key != nil {
+	keys, err := queryRows[Key](ctx, c, selectKeys+" ORDER BY created_at LIMIT $1", limit)
+	for _, key := range keys {
 		records = append(records, Record{c.id, KeyRecord, key.AccessKey})
 	}
 	return records, err

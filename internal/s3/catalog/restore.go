@@ -83,7 +83,7 @@ func (c *Catalog) FinishRestore(ctx context.Context) error {
 		if err := t.runStatement("DELETE FROM restored_keys"); err != nil {
 			return err
 		}
-		return t.runStatement("UPDATE catalog_state SET is_backup = FALSE, checkpoint_name = $1, checkpoint_era = -1", c.newCheckpointName())
+		return t.runStatement("UPDATE catalog_state SET is_backup = FALSE, checkpoint_name = $1, checkpoint_era = $2", c.newCheckpointName(), restoredEra)
 	})
 }
 

@@ -58,8 +58,17 @@ func (m *model) runPrune() {
 	arrival, err := m.catalog.RecordArrival(m.Context())
 	require.NoError(m, err)
 	m.minSequence = arrival.Sequence
+	wasImmediate := m.cluster.isImmediate
+	m.cluster.isImmediate = true
 	_, err = restore.Prune(m.Context(), m.getRestoreConfig(), 0)
 	require.NoError(m, err)
+	m.cluster.isImmediate = wasImmediate
+	for key, state := range m.keys {
+		if m.isErased[state.reference] { // Only such a row may get another retention reference.
+			state.reference = m.findRow(key).Reference
+			m.keys[key] = state
+		}
+	}
 }
 
 // restoreBackup drops the requests in flight, since their service token is revoked.

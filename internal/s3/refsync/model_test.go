@@ -416,10 +416,9 @@ func (m *model) checkConvergence() {
 		m.checkInvariants()
 	}
 	m.counts["stopped follow-up"] += m.cluster.refusalCount
-	// The purge precedes the prune, whose garbage must become due without one.
+	m.runPrune()
 	_, err := m.catalog.PurgeOrphans(m.Context())
 	require.NoError(m, err)
-	m.runPrune()
 	for isPending := true; isPending; {
 		time.Sleep(modelRetention + catalog.ClaimDuration)
 		for _, kind := range []int{4, 0, 2} {

@@ -5,74 +5,11 @@ import (
 	"errors"
 
 	"github.com/vanterra/gimbal/client"
-	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
 
-// ErrOutdated refuses a catalog that lacks writes which the cluster has seen.
-var ErrOutdated = errors.New(`the catalog is an outdated copy: the cluster has recorded a later state of it. ` +
-	`Use the current catalog, or make this one current with "gimbal-s3 finish-restore"`)
-
 var errCheckpointEnded = errors.New("the checkpoint has ended in the cluster")
-
-// CheckCatalog returns ErrOutdated, and marks source as a backup, if the cluster has ended its checkpoint.
-func CheckCatalog(ctx context.Context, source *catalog.Catalog, service *client.Client) error {
-	_, _, err := findCheckpoint(ctx, source, service)
-	return err
-}
-
-// findCheckpoint is CheckCatalog, and also returns the checkpoint and whether the cluster has it.
-func findCheckpoint(ctx context.Context, source *catalog.Catalog, service *client.Client) (_ *catalog.Checkpoint, isStored bool, _ error) {
-	for {
-		checkpoint, err := source.GetCheckpoint(ctx)
-		if err != nil {
-			return nil, false, err
-		}
-		if state, err := getCheckpointState(ctx, checkpoint, service); state != "ended" {
-			return checkpoint, state == "live", err
-		}
-		if isOutdated, err := source.MarkOutdated(ctx, checkpoint); err != nil {
-			return nil, false, err
-		} else if isOutdated {
-			return nil, false, ErrOutdated
-		}
-	}
-}
-
-// getCheckpointState is getReferenceState, but also returns "ended" if the cluster may have dropped the checkpoint's tombstone.
-func getCheckpointState(ctx context.Context, checkpoint *catalog.Checkpoint, service *client.Client) (string, error) {
-	reference := checkpoint.GetReference()
-	state, err := getReferenceState(ctx, reference, service)
-	era := blob.Era(service.GetEra())
-	switch {
-	case state != "absent" || era.KeepsTombstonesSince(blob.Era(max(checkpoint.Era, 0))):
-		return state, err
-	case !checkpoint.IsFirst():
-		return "ended", nil
-	}
-	if usage, err := getReferenceState(ctx, catalog.GetUsageReference(reference), service); err != nil {
-		return "", err
-	} else if usage != "live" {
-		return state, nil
-	}
-	// Another instance may have stored both since the first lookup.
-	if state, err = getReferenceState(ctx, reference, service); state == "absent" {
-		return "ended", nil
-	}
-	return state, err
-}
-
-// getReferenceState returns "live", "ended" or "absent", or an error.
-func getReferenceState(ctx context.Context, reference catalog.Reference, service *client.Client) (string, error) {
-	_, err := service.ForOwner(reference.Owner).GetCertificate(ctx, reference.BlobID, client.WithReference(reference.Name))
-	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
-		return refusal.ReferenceState, nil
-	} else if err != nil {
-		return "", err
-	}
-	return "live", nil
-}
 
 // recordUsage precedes the end of a checkpoint that may be a first one, whose era no copy of the catalog knows.
 func recordUsage(ctx context.Context, cluster refsync.Cluster, checkpoint catalog.Reference) error {
@@ -95,17 +32,17 @@ func NewCheckpointer(served *catalog.Catalog, service *client.Client) *Checkpoin
 	return &Checkpointer{catalog: served, service: service}
 }
 
-// UpdateCheckpoint is CheckCatalog, and then replaces the checkpoint if the catalog has changed. Every copy that lacks an
-// earlier write of this instance is outdated afterwards.
+// UpdateCheckpoint is VerifyCatalog, and then replaces the checkpoint if the catalog has changed, or if it is a first one. Every
+// copy that lacks an earlier write of this instance is outdated afterwards.
 func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 	writeCount := c.catalog.GetWriteCount()
 	checkpoint, err := c.storeCheckpoint(ctx)
 	// A deletion of all references of its blob ends a checkpoint too, without making the catalog outdated.
 	isEnded := errors.Is(err, errCheckpointEnded)
 	if isEnded {
-		checkpoint, _, err = findCheckpoint(ctx, c.catalog, c.service)
+		checkpoint, _, err = Check{Catalog: c.catalog, Service: c.service}.findCheckpoint(ctx)
 	}
-	if err != nil || !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() {
+	if err != nil || !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() && !checkpoint.IsFirst() {
 		return err
 	}
 	cluster := refsync.NewCluster(c.service)
@@ -128,7 +65,7 @@ func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 
 // storeCheckpoint returns the current checkpoint, once the cluster has it. It never revives an ended one.
 func (c *Checkpointer) storeCheckpoint(ctx context.Context) (*catalog.Checkpoint, error) {
-	checkpoint, isStored, err := findCheckpoint(ctx, c.catalog, c.service)
+	checkpoint, isStored, err := Check{Catalog: c.catalog, Service: c.service}.findCheckpoint(ctx)
 	if err == nil && !isStored {
 		_, err = c.service.ForOwner(catalog.RecordOwner).PutBytes(ctx, []byte(checkpoint.Name), client.WithReference(checkpoint.Name),
 			client.WithVisibility(client.Private), client.WithReservationCheck(func(context.Context) error { return errCheckpointEnded }))

@@ -35,6 +35,8 @@ type Config struct {
 // Summary counts the changes of a run.
 type Summary struct {
 	ObjectCount, DroppedCount, WithdrawnCount, DeletedKeyCount int
+	// RepairedCount counts the objects that Prune has given a new retention reference.
+	RepairedCount int
 	// GarbageCount and GrantCount count the references that no row names.
 	GarbageCount, GrantCount int
 	// UnknownCount counts the references of 81d8f49 that may belong to another catalog, and are left alone.
@@ -47,7 +49,7 @@ type comparison struct {
 	listing *listing
 	// isOwnID has the catalog's ID, and each under which it has served before a backup of 81d8f49 was restored.
 	isOwnID map[string]bool
-	// isRestore means that each object is retained before any reference is queued.
+	// isRestore means that the catalog takes over the references of all IDs in isOwnID. Otherwise it owns only those of its own.
 	isRestore bool
 	summary   Summary
 }
@@ -71,30 +73,44 @@ func startComparison(ctx context.Context, config Config) (*comparison, error) {
 	return c, nil
 }
 
-// markObject marks the references that row names, and reports which of them are live.
+// getReferences returns the retention reference and the grant of row.
+func getReferences(row catalog.ObjectRow) (retention, grant catalog.Reference) {
+	return catalog.Reference{Name: row.Object.Reference, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner},
+		catalog.Reference{Name: row.Object.Grant, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner}
+}
+
+// markObject marks the references that row names, and reports which of them are live with the right visibility.
 func (c *comparison) markObject(row catalog.ObjectRow) (isRetained, isGranted bool, err error) {
 	c.summary.ObjectCount++
-	retention := catalog.Reference{Name: row.Object.Reference, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner}
-	grant := catalog.Reference{Name: row.Object.Grant, BlobID: row.Object.BlobID, Owner: row.Bucket.Owner}
+	retention, grant := getReferences(row)
 	if isRetained, err = c.listing.markNamed(retention, false); err == nil && row.Object.IsPublic {
 		isGranted, err = c.listing.markNamed(grant, true)
 	}
-	// After a restore by 81d8f49, a related reference may be the only one that keeps the object.
-	if err == nil && (c.isRestore || isRetained || isGranted) {
-		err = errors.Join(c.listing.markRelated(retention), c.listing.markRelated(grant))
+	if err == nil && !isRetained {
+		err = c.listing.markName(retention, stateRelated)
+	}
+	if err == nil {
+		err = errors.Join(c.listing.markRelated(retention, stateRelated), c.listing.markRelated(grant, stateRelated))
 	}
 	return isRetained, isGranted, err
 }
 
-// markQueued marks the garbage and the grants whose tombstones are queued.
+// markQueued marks the orphans, the garbage, and the grants whose tombstones are queued.
 func (c *comparison) markQueued(ctx context.Context) error {
 	markReference := func(reference catalog.Reference, isPublic bool) error {
-		if _, err := c.listing.markNamed(reference, isPublic); err != nil || !c.isRestore {
-			return err
-		}
-		return c.listing.markRelated(reference)
+		_, err := c.listing.markNamed(reference, isPublic)
+		return errors.Join(err, c.listing.markName(reference, stateRelated), c.listing.markRelated(reference, stateRelated))
 	}
-	err := c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) (err error) {
+	err := c.Catalog.VisitOrphans(ctx, func(page []catalog.Reference) (err error) {
+		for index := 0; index < len(page) && err == nil; index++ {
+			err = c.listing.markName(page[index], stateNamed)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) (err error) {
 		for index := 0; index < len(page) && err == nil; index++ {
 			err = markReference(page[index], false)
 		}
@@ -111,15 +127,13 @@ func (c *comparison) markQueued(ctx context.Context) error {
 	})
 }
 
-// queueUnnamed queues the catalog's unnamed grants, and its unnamed retention references below minSequence. Every object
-// must have been marked.
+// queueUnnamed ends the catalog's unnamed grants, and makes orphans of its unnamed retention references below minSequence. A
+// missing row proves no failed write, since the catalog may lack the last commits before a crash. Every object must have been marked.
 func (c *comparison) queueUnnamed(ctx context.Context, minSequence int64) error {
 	if err := c.markQueued(ctx); err != nil {
 		return err
 	}
-	garbageVerb := "release"
 	if c.isRestore {
-		garbageVerb = "orphan"
 		for catalogID := range c.isOwnID {
 			if err := c.listing.markMigrated(catalogID); err != nil {
 				return err
@@ -134,13 +148,14 @@ func (c *comparison) queueUnnamed(ctx context.Context, minSequence int64) error 
 				if c.summary.UnknownCount++; listed.isPublic {
 					c.summary.UnknownPublicCount++
 				}
-			case listed.state == stateUnknown && !c.isOwnID[name.CatalogID]:
-			case listed.isPublic:
+			case listed.state == stateUnknown && name.CatalogID != c.Catalog.GetID() && (!c.isRestore || !c.isOwnID[name.CatalogID]):
+			// Any other public one is a retention reference that its owner has published, and may be all that keeps the content.
+			case listed.isPublic && (name.IsGrant || listed.state == stateRelated):
 				grants = append(grants, listed.Reference)
 				c.reportChange("unpublish", "%s  %q", listed.BlobID, listed.Owner)
 			case name.Sequence < minSequence:
 				garbage = append(garbage, listed.Reference)
-				c.reportChange(garbageVerb, "%s  %q", listed.BlobID, listed.Owner)
+				c.reportChange("orphan", "%s  %q", listed.BlobID, listed.Owner)
 			}
 		}
 		c.summary.GarbageCount += len(garbage)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"net/textproto"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -24,7 +25,8 @@ type referenceState int
 
 const (
 	stateUnknown referenceState = iota
-	// stateRelated marks a name of 81d8f49 that the catalog has generated. Such names contain no catalog ID.
+	// stateRelated marks a reference of the same write as a row or garbage, whose content needs it no longer. That attributes
+	// the names of 81d8f49, which contain no catalog ID.
 	stateRelated
 	// stateNamed marks a reference that a row names, or that is queued for its deletion.
 	stateNamed
@@ -90,7 +92,7 @@ func (l *listing) openDatabase(directory string) error {
 		return errors.Join(err, l.database.Close())
 	}
 	if _, err := l.runStatement(`CREATE TABLE listed (blob_id BLOB, owner TEXT, name TEXT, is_public BOOLEAN, is_live BOOLEAN,
-		state INTEGER, PRIMARY KEY (blob_id, owner, name)) WITHOUT ROWID`); err != nil {
+		state INTEGER, PRIMARY KEY (blob_id, name, owner)) WITHOUT ROWID`); err != nil {
 		l.close()
 		return err
 	}
@@ -136,15 +138,24 @@ func (l *listing) addReference(listed client.ListedReference) error {
 	return nil
 }
 
-// markRelated raises to stateRelated the references that 81d8f49 has derived from the same write as reference. It gave
+// getClusterOwner returns the owner under which the cluster has the references of owner. HTTP trims the header that names it.
+func getClusterOwner(owner string) string { return textproto.TrimString(owner) }
+
+// markName raises the state of every reference with the blob and the name of reference.
+func (l *listing) markName(reference catalog.Reference, state referenceState) error {
+	_, err := l.runStatement("UPDATE listed SET state = ?1 WHERE blob_id = ?2 AND name = ?3 AND state < ?1", state, reference.BlobID[:], reference.Name)
+	return err
+}
+
+// markRelated raises the state of the references that 81d8f49 has derived from the same write as reference. It gave
 // s3/NAME the successors s3/NAME/1, s3/NAME/2 and so on at each change of visibility.
-func (l *listing) markRelated(reference catalog.Reference) error {
+func (l *listing) markRelated(reference catalog.Reference, state referenceState) error {
 	name, isValid := catalog.ParseName(reference.Name)
 	if !isValid || name.CatalogID != "" && (name.IsGrant || name.Sequence > 0) {
 		return nil
 	}
 	_, err := l.runStatement(`UPDATE listed SET state = ?1 WHERE blob_id = ?2 AND owner = ?3 AND name >= ?4 AND name < ?4 || '0'
-		AND state < ?1`, stateRelated, reference.BlobID[:], reference.Owner, "s3/"+name.Random)
+		AND state < ?1`, state, reference.BlobID[:], getClusterOwner(reference.Owner), "s3/"+name.Random)
 	return err
 }
 
@@ -162,7 +173,7 @@ func (l *listing) markMigrated(catalogID string) error {
 func (l *listing) markNamed(reference catalog.Reference, isPublic bool) (isLive bool, _ error) {
 	const update = "UPDATE listed SET state = ? WHERE blob_id = ? AND owner = ? AND name = ? AND is_public = ? AND is_live = ?"
 	for _, isLive := range []bool{true, false} {
-		rowCount, err := l.runStatement(update, stateNamed, reference.BlobID[:], reference.Owner, reference.Name, isPublic, isLive)
+		rowCount, err := l.runStatement(update, stateNamed, reference.BlobID[:], getClusterOwner(reference.Owner), reference.Name, isPublic, isLive)
 		if rowCount > 0 || err != nil {
 			return isLive, err
 		}
@@ -176,7 +187,7 @@ func (l *listing) hasPrivateSuccessor(grant catalog.Reference) (isFound bool, _ 
 	statement, err := l.prepareStatement(`SELECT EXISTS (SELECT 1 FROM listed WHERE blob_id = ?1 AND owner = ?2 AND NOT is_public
 		AND name > ?3 AND name < ?3 || ':' AND CAST(substr(name, length(?3) + 1) AS INTEGER) > CAST(substr(?4, length(?3) + 1) AS INTEGER))`)
 	if name, _ := catalog.ParseName(grant.Name); err == nil {
-		err = statement.QueryRow(grant.BlobID[:], grant.Owner, "s3/"+name.Random+"/", grant.Name).Scan(&isFound)
+		err = statement.QueryRow(grant.BlobID[:], getClusterOwner(grant.Owner), "s3/"+name.Random+"/", grant.Name).Scan(&isFound)
 	}
 	return isFound, err
 }
@@ -185,7 +196,16 @@ func (l *listing) hasPrivateSuccessor(grant catalog.Reference) (isFound bool, _ 
 func (l *listing) hasLiveReference(id blob.ID, owner string) (isFound bool, _ error) {
 	statement, err := l.prepareStatement("SELECT EXISTS (SELECT 1 FROM listed WHERE blob_id = ? AND owner = ? AND is_live)")
 	if err == nil {
-		err = statement.QueryRow(id[:], owner).Scan(&isFound)
+		err = statement.QueryRow(id[:], getClusterOwner(owner)).Scan(&isFound)
+	}
+	return isFound, err
+}
+
+// isListedAsPublic reports whether reference is live and public.
+func (l *listing) isListedAsPublic(reference catalog.Reference) (isFound bool, _ error) {
+	statement, err := l.prepareStatement("SELECT EXISTS (SELECT 1 FROM listed WHERE blob_id = ? AND name = ? AND owner = ? AND is_live AND is_public)")
+	if err == nil {
+		err = statement.QueryRow(reference.BlobID[:], reference.Name, getClusterOwner(reference.Owner)).Scan(&isFound)
 	}
 	return isFound, err
 }

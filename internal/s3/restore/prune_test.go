@@ -35,7 +35,7 @@ func TestPruneQueuesOnlyWhatNoWriteCanCommit(t *testing.T) {
 		summary, err = Prune(f.Context(), f.getConfig(false), 0)
 		require.NoError(f, err)
 		require.Equal(f, Summary{ObjectCount: 3, GarbageCount: 1}, summary)
-		f.collectGarbage(time.Now())
+		f.purgeOrphans()
 		for key, content := range map[string]string{"key": "content", "young": "young", "during": "during"} {
 			f.requireObject(key, content, true)
 		}
@@ -53,14 +53,30 @@ func TestPruneKeepsTheRetentionReferenceOfAnUnfinishedMigration(t *testing.T) {
 	require.Equal(t, Summary{ObjectCount: 1}, summary)
 }
 
-func TestPruneKeepsASuccessorThatAnEarlierRestoreHasLost(t *testing.T) {
-	f := openFixture(t, writeLegacyCatalog(t, map[string]string{"retained": "s3/A", "unretained": "s3/B"}, nil))
+func TestPruneReplacesASuccessorThatAnEarlierRestoreHasLost(t *testing.T) {
+	f := openFixture(t, writeLegacyCatalog(t, map[string]string{"retained": "s3/A", "unretained": "s3/B", "published": "s3/C"}, nil))
 	f.cluster.addLive("s3/A", "retained", client.Private)
-	f.cluster.addLive("s3/A/1", "retained", client.Public)
-	successor := f.cluster.addLive("s3/B/1", "unretained", client.Public)
+	for content, name := range map[string]string{"retained": "s3/A/1", "unretained": "s3/B/1", "published": "s3/C/1"} {
+		f.cluster.addLive(name, content, client.Public)
+	}
+	f.setVisibility("published", true)
+
+	// A successor stays until the row has another reference.
+	f.cluster.isReadOnly = true
 	_, err := Prune(t.Context(), f.getConfig(false), 0)
-	require.NoError(t, err)
-	f.collectGarbage(time.Now())
-	f.requireObject("retained", "retained", false)
-	require.Contains(t, f.cluster.live, successor)
+	require.ErrorIs(t, err, errRefused)
+	f.cluster.isReadOnly = false
+	f.purgeOrphans()
+	require.NotEmpty(t, f.cluster.listVisibilities("unretained"))
+
+	for _, isDryRun := range []bool{true, false} {
+		summary, err := Prune(t.Context(), f.getConfig(isDryRun), 0)
+		require.NoError(t, err)
+		require.Equal(t, 2, summary.RepairedCount)
+	}
+	f.purgeOrphans()
+	f.setVisibility("published", false)
+	for _, key := range []string{"retained", "unretained", "published"} {
+		f.requireObject(key, key, false)
+	}
 }

@@ -9,21 +9,26 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// recordContent is the blob that every record but a backup refers to.
+// recordContent is the blob that the records of tokens refer to.
 const recordContent = "The references of this blob describe the catalogs of gimbal-s3.\n"
 
-// RecordCatalog stores the records from which a restore learns that served has used the token of service.
+// RecordCatalog stores the records from which a restore learns that served has used the token of service, and
+// its unused copies that they are outdated. It must follow UpdateCheckpoint.
 func RecordCatalog(ctx context.Context, served *catalog.Catalog, service *client.Client) error {
 	token, err := service.DescribeToken(ctx)
 	if err != nil {
 		return err
 	}
-	records, err := served.ListIdentifyingRecords(ctx)
+	records, err := served.ListIdentifyingRecords(ctx, 1)
 	if err != nil {
 		return err
 	}
 	for _, record := range append(records, catalog.Record{CatalogID: served.GetID(), Kind: catalog.TokenRecord, Value: token.Fingerprint}) {
-		if _, err := service.ForOwner(catalog.RecordOwner).PutBytes(ctx, []byte(recordContent),
+		content := []byte(recordContent)
+		if record.Kind != catalog.TokenRecord {
+			content = record.GetIdentityContent()
+		}
+		if _, err := service.ForOwner(catalog.RecordOwner).PutBytes(ctx, content,
 			client.WithReference(record.GetName()), client.WithVisibility(client.Private)); err != nil {
 			return err
 		}
@@ -57,6 +62,13 @@ func (c *comparison) checkTokensAreRevoked(token *client.TokenInfo) error {
 		return nil
 	}
 	slices.Sort(names)
-	return fmt.Errorf(`the catalog has served with the unrevoked service tokens %q: stop all its instances, run "gimbal token revoke" `+
-		`for each, and restore with a new one from "gimbal token create NAME --s3-service"; or use --dry-run`, slices.Compact(names))
+	return &UnrevokedTokensError{slices.Compact(names)}
+}
+
+// UnrevokedTokensError refuses a restore.
+type UnrevokedTokensError struct{ Names []string }
+
+func (e *UnrevokedTokensError) Error() string {
+	return fmt.Sprintf(`the catalog has served with the unrevoked service tokens %q: stop all its instances, run "gimbal token revoke" `+
+		`for each, and restore with a new one from "gimbal token create NAME --s3-service"; or use --dry-run`, e.Names)
 }

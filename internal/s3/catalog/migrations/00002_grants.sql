@@ -12,7 +12,8 @@ CREATE TABLE catalog_state (
     checkpoint_name     BYTEA NOT NULL,
     checkpoint_sequence BIGINT NOT NULL
 );
-INSERT INTO catalog_state VALUES (0, '', 1, EXISTS (SELECT 1 FROM restored_buckets), '', 0);
+-- A restore by 81d8f49 leaves rows whose blobs only later references keep, even public ones. Only a listing finds those.
+INSERT INTO catalog_state VALUES (0, '', 1, EXISTS (SELECT 1 FROM restored_buckets) OR EXISTS (SELECT 1 FROM restores), '', 0);
 
 -- The last write of each key, or of its part if part is not empty. A row without an object is a deletion marker.
 CREATE TABLE last_writes (

@@ -1,0 +1,155 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+)
+
+// identityConcurrency is the number of identifying records that a check reads at a time.
+const identityConcurrency = 32
+
+// ErrOutdated refuses a catalog that lacks writes which the cluster has seen.
+var ErrOutdated = errors.New(`the catalog is an outdated copy: the cluster has recorded a later state of it. ` +
+	`Use the current catalog, or make this one current with "gimbal-s3 finish-restore"`)
+
+// Check asks the cluster whether a catalog is the current one among its copies.
+type Check struct {
+	Catalog *catalog.Catalog
+	// Service has a service token.
+	Service *client.Client
+	// AcceptsRead lets a read of the checkpoint's blob decide while the cluster issues no certificates.
+	AcceptsRead bool
+	// IsDryRun leaves an outdated catalog unmarked.
+	IsDryRun bool
+}
+
+// VerifyCatalog returns nil only if the cluster has shown that the catalog is current. If it has shown the opposite, the
+// result is ErrOutdated, and the catalog is marked as a backup.
+func (c Check) VerifyCatalog(ctx context.Context) error {
+	_, _, err := c.findCheckpoint(ctx)
+	return err
+}
+
+// findCheckpoint is VerifyCatalog, and also returns the checkpoint and whether the cluster has it.
+func (c Check) findCheckpoint(ctx context.Context) (_ *catalog.Checkpoint, isStored bool, _ error) {
+	// Another instance may replace the checkpoint during the lookup, so its end counts only if the catalog still names it.
+	confirmOutdated := c.Catalog.MarkOutdated
+	if c.IsDryRun {
+		confirmOutdated = c.Catalog.IsCheckpointCurrent
+	}
+	for {
+		checkpoint, err := c.Catalog.GetCheckpoint(ctx)
+		if err != nil {
+			return nil, false, err
+		}
+		if state, err := c.lookUpCheckpoint(ctx, checkpoint); state != "ended" {
+			return checkpoint, state == "live", err
+		}
+		if isOutdated, err := confirmOutdated(ctx, checkpoint); err != nil {
+			return nil, false, err
+		} else if isOutdated {
+			return nil, false, ErrOutdated
+		}
+	}
+}
+
+// lookUpCheckpoint returns "ended" for the checkpoint of an outdated catalog, and otherwise "live", "absent" or an error.
+func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpoint) (string, error) {
+	if checkpoint.IsInitial() {
+		if hasServed, err := c.hasAnyCopyServed(ctx); err != nil {
+			return "", err
+		} else if hasServed {
+			return "ended", nil
+		}
+	}
+	state, err := getCheckpointState(ctx, checkpoint, c.Service)
+	if err == nil || !c.AcceptsRead {
+		return state, err
+	}
+	// The blob of a first checkpoint is kept for good before that ends, and the blob of any other only while it is live.
+	switch isKept, readErr := c.isRecordBlobKept(ctx, []byte(checkpoint.Name)); {
+	case readErr == nil && isKept && !checkpoint.IsFirst():
+		return "live", nil
+	case readErr == nil && !isKept && checkpoint.IsFirst():
+		return "absent", nil
+	}
+	return "", err
+}
+
+// hasAnyCopyServed reports whether a catalog with one of the same buckets or access keys has stored its records. An instance
+// does so only after it has replaced its first checkpoint.
+func (c Check) hasAnyCopyServed(ctx context.Context) (bool, error) {
+	records, err := c.Catalog.ListIdentifyingRecords(ctx, math.MaxInt64)
+	if err != nil {
+		return false, err
+	}
+	errFound := errors.New("found")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(identityConcurrency)
+	for _, record := range records {
+		group.Go(func() error {
+			isKept, err := c.isRecordBlobKept(ctx, record.GetIdentityContent())
+			if isKept {
+				return errFound
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); !errors.Is(err, errFound) {
+		return false, err
+	}
+	return true, nil
+}
+
+// isRecordBlobKept reads the blob of content, which needs fewer nodes than a certificate. The 404 of a proxy is an error.
+func (c Check) isRecordBlobKept(ctx context.Context, content []byte) (bool, error) {
+	_, err := c.Service.ForOwner(catalog.RecordOwner).Get(ctx, blob.ID(blob.Sum(content)), client.WithVisibility(client.Private))
+	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.Code == "not_found" {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("read a record of the catalog: %w", err)
+	}
+	return true, nil
+}
+
+// getCheckpointState is getReferenceState, but also returns "ended" if the cluster may have dropped the checkpoint's tombstone.
+func getCheckpointState(ctx context.Context, checkpoint *catalog.Checkpoint, service *client.Client) (string, error) {
+	reference := checkpoint.GetReference()
+	state, err := getReferenceState(ctx, reference, service)
+	era := blob.Era(service.GetEra())
+	switch {
+	case state != "absent" || era.KeepsTombstonesSince(blob.Era(max(checkpoint.Era, 0))):
+		return state, err
+	case !checkpoint.IsFirst():
+		return "ended", nil
+	}
+	if usage, err := getReferenceState(ctx, catalog.GetUsageReference(reference), service); err != nil {
+		return "", err
+	} else if usage != "live" {
+		return state, nil
+	}
+	// Another instance may have stored both since the first lookup.
+	if state, err = getReferenceState(ctx, reference, service); state == "absent" {
+		return "ended", nil
+	}
+	return state, err
+}
+
+// getReferenceState returns "live", "ended" or "absent", or an error.
+func getReferenceState(ctx context.Context, reference catalog.Reference, service *client.Client) (string, error) {
+	_, err := service.ForOwner(reference.Owner).GetCertificate(ctx, reference.BlobID, client.WithReference(reference.Name))
+	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
+		return refusal.ReferenceState, nil
+	} else if err != nil {
+		return "", err
+	}
+	return "live", nil
+}

@@ -1,0 +1,45 @@
+# Proving that an S3 catalog is the current one
+
+Six ways to lose an object (bugs 7000 to 7005) had one cause: absence counted as proof. No row meant a failed write, no ended checkpoint meant a current catalog, and no answer meant a pass.
+The options were weighed by reasoning, except where a script is named.
+
+## What `prune` may delete
+
+| Option | Result |
+|---|---|
+| Keep unknown references only after an unclean start | The promotion of an asynchronous replica restarts no instance. And failed writes come mostly from crashes, so little would be left to delete. |
+| Delete what precedes the last checkpoint | A write can begin before a snapshot and commit after it. Later checkpoints of the snapshot pass that sequence too. |
+| **Delete nothing: every reference without a row is an orphan** | It needs no state, and is the rule of a restore. The operator decides, with `orphans purge`. |
+
+`prune` still ends grants without a public row, since that loses no content. It ends any other public reference only after the row has a new private one.
+
+## Copies with different IDs
+
+A catalog of 81d8f49 gets its ID when it is opened, so two dumps get two. The first checkpoint was named after the oldest bucket, which a later dump may lack.
+
+| Option | Result |
+|---|---|
+| List the cluster at the first start | It is exact, but writes would stop for a whole listing during each upgrade. |
+| List the references of the records' shared blob | That needs `--allow-delete-all`, which a service token lacks. |
+| **Give each identifying record a blob whose content has no catalog ID** | A catalog that has never served reads one blob for each of its buckets and keys. If one exists, a copy has served. |
+
+An instance replaces its first checkpoint before it stores those records, so it never takes its own for a copy's. A restore marks its first checkpoint with the era -2, which d74b435e reads as -1.
+d74b435e stored the records on the shared blob. So if only that release has served the current catalog, a dump with another oldest bucket still starts; its `prune` is refused, and owns nothing of the other ID.
+
+Of two copies, the first to serve or write still wins, and that may be a trial: nothing in either says which one the operator means. The other exits, and `finish-restore` makes it current again.
+That now loses no content, because the trial's `prune` deletes none.
+
+## A check without an answer
+
+Waiting for a certificate would keep every instance from starting while the cluster refuses writes. A read needs fewer shards. The blob of a later checkpoint has one reference, so a successful read shows that it is live,
+up to the 60 s of a gateway's cache. The blob of a first checkpoint also has its usage record, so there only a 404 decides.
+
+**A wrong guess:** that a 404 needs as few shards as a read. It needs `2f + 1`, so a catalog that has never served cannot be confirmed with two of four nodes down. `upgrade-refused-withdrawal-stays-public` starts
+exactly such a catalog, and every request now gets 503. A copy of the script stops the nodes after the start instead. For the same reason, an instance replaces its first checkpoint at once, not at its first write.
+
+## What remains
+
+- **A copy that lacks only the last 10 s before a crash is accepted.** Deleting a private object changes nothing in the cluster for 48 hours, so the cluster is the same whether or not the copy lacks that deletion.
+  No check can tell the two apart unless each write also waits for a record in the cluster. That was not built: writes would wait for a second commit, and a private deletion would fail while the cluster does.
+- **A deletion that 81d8f49 had only queued** is in no record but the lost catalog, so a restore finds the cluster as if it had never happened.
+- **An object that 81d8f49 wrote after the backup** has a name without a catalog ID. The cluster is the same if another catalog of that release wrote it, and ending it would then delete a live object.
