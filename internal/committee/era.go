@@ -13,6 +13,7 @@ type EraState struct {
 	EraStartTime time.Time `cbor:"111,keyasint,omitzero"`
 	// FirstEpochs has the first epoch of each era from that of the floor to Era, except era 0.
 	FirstEpochs []uint64 `cbor:"112,keyasint,omitempty"`
+	LossState
 }
 
 // AdvanceEra returns the state of epoch, which starts at startTime, and whose era is at least era.

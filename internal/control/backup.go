@@ -92,7 +92,22 @@ func isFork(current, restored *snapshot, isServing bool) bool {
 // skipLostEpochs starts an epoch whose number exceeds that of every epoch that was lost with the disks. Certificates
 // still carry those numbers, and a revocation voids only lower ones. Epochs average less than one per second.
 func (s *snapshot) skipLostEpochs(unixSeconds int64) {
-	s.MinEpoch, s.Changes.IsDue = uint64(max(0, unixSeconds)), true
+	s.MinEpoch, s.Changes.IsDue = max(uint64(max(0, unixSeconds)), s.getEpoch()+1), true
 	s.SkippedEpochs = append(s.SkippedEpochs, epochRange{Start: s.getEpoch() + 1, End: s.MinEpoch})
 	s.SkippedEpochs = s.SkippedEpochs[max(0, len(s.SkippedEpochs)-maxSkippedRangeCount):]
+}
+
+// isEpochSkipDue reports whether the next epoch is the first after skipLostEpochs.
+func (s *snapshot) isEpochSkipDue() bool { return s.MinEpoch > s.getEpoch() }
+
+// getSkipEpoch returns a lower bound of the epochs that have followed the latest skip, or 0. A checkpoint whose reserved
+// epoch is lower belongs to a history that the cluster has given up, or has been superseded.
+func (s *snapshot) getSkipEpoch() (epoch uint64) {
+	if s.committee != nil {
+		epoch = s.committee.GetSkipEpoch()
+	}
+	if s.isEpochSkipDue() {
+		return epoch
+	}
+	return max(epoch, s.MinEpoch)
 }

@@ -51,6 +51,8 @@ type Change struct {
 
 	// namesUnlistedNode means that DeclareLost named a node that can gain slots only after the recovery, by enrolling again.
 	namesUnlistedNode bool
+	// namesRecoveringNode means that DeclareLost named a running node, which will then sync from however few indexes.
+	namesRecoveringNode bool
 }
 
 // ChangeResult names the first epoch known to include a Change.
@@ -93,9 +95,6 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		}
 	}
 	if err == nil {
-		err = t.changes.waitForLossDelivery(ctx, recovering)
-	}
-	if err == nil {
 		err = t.commitState(func(next *snapshot) error {
 			return t.runPlanner(next, func() error { return t.changes.queueChange(next, change) })
 		})
@@ -110,6 +109,9 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		result.Epoch = t.current.getEpoch()
 		return !t.current.Changes.IsDue && (!change.isEnrollment() && len(change.Revoke) == 0 || t.replication.isEpochFinalLocked())
 	})
+	if err == nil {
+		err = t.changes.deliverLosses(ctx, recovering, result.Epoch)
+	}
 	return result, err
 }
 
@@ -133,8 +135,12 @@ func (q *changeQueue) queueChange(next *snapshot, change Change) error {
 		return !isMember && next.isRevocationQueued(node)
 	})
 	change.Activate = slices.Concat(change.Activate, next.findReweightedNodes(change.Weights))
+	isNewLoss := slices.ContainsFunc(change.DeclareLost, func(node committee.NodeID) bool { return !next.isLost(node) })
 	if err := next.editMembers(change); err != nil {
 		return err
+	}
+	if change.namesRecoveringNode || isNewLoss && next.exceedsTolerableLoss() {
+		next.queueLoss(q.areRemainingHoldersSynced(next))
 	}
 	if err := next.editWriterKeys(next.getWriterKeys(), change); err != nil {
 		return err

@@ -64,6 +64,9 @@ func (e *epochStarter) startEpoch(epoch uint64) error {
 		if err != nil {
 			return err
 		}
+		if next.isEpochSkipDue() {
+			e.editor.outrankLostState(next)
+		}
 		signed, err := e.editor.signDraft(next, plan.Draft)
 		if err != nil {
 			return fmt.Errorf("sign the committee of epoch %d: %w", epoch, err)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	MinTombstoneRetention = 2 * time.Minute
 
 	eraCheckInterval = time.Second
+	// maxUnsyncedEraCount keeps the floor at or below the markers that the latest wait for the holders has shown.
+	maxUnsyncedEraCount = blob.RetainedEraCount - 2
 )
 
 // FloorStatus describes which tombstones the nodes drop.
@@ -60,7 +63,7 @@ func (e *eraStarter) advanceEra() error {
 	era := current.committee.Era + 1
 	e.config.Logger.Info("advancing the era", "era", era, "floor_era", era.GetFloorEra())
 	return e.commitState(func(next *snapshot) error {
-		next.MinEra, next.Changes.IsDue = max(next.MinEra, era), true
+		next.MinEra, next.UnsyncedEraCount, next.Changes.IsDue = max(next.MinEra, era), 0, true
 		return nil
 	})
 }
@@ -84,7 +87,29 @@ func (s *snapshot) getNextEraState(draft committee.Draft) (state committee.EraSt
 	} else if s.committee != nil {
 		state = s.committee.EraState
 	}
-	return state.AdvanceEra(s.MinEra, draft.Epoch, draft.StartTime)
+	era := s.MinEra
+	if s.isEpochSkipDue() {
+		era = max(era, state.Era+1)
+		state.LossState = state.WithEpochSkip(committee.EpochSkip{Epoch: draft.Epoch, Era: state.Era + 1})
+	}
+	if s.isEpochSkipDue() || s.Changes.HasLoss {
+		state.LossEpoch = draft.Epoch
+	}
+	state.FirstTrackedEpoch = cmp.Or(state.FirstTrackedEpoch, draft.Epoch)
+	return state.AdvanceEra(era, draft.Epoch, draft.StartTime)
+}
+
+// queueLoss makes the next epoch record a loss of indexes, and start an era. No quorum may show the ranks that those
+// indexes had, so only a new base lets later writes outrank them. The era cannot wait for the holders, which may need the
+// declaration to sync. areHoldersSynced means that it would not have had to.
+func (s *snapshot) queueLoss(areHoldersSynced bool) {
+	if s.Changes.HasLoss = true; areHoldersSynced {
+		s.UnsyncedEraCount = 0
+	}
+	if s.committee != nil && s.MinEra <= s.committee.Era && s.UnsyncedEraCount < maxUnsyncedEraCount {
+		s.MinEra = s.committee.Era + 1
+		s.UnsyncedEraCount++
+	}
 }
 
 // listAwaitedHolders returns the owners, voters and sources that are not declared lost and do not satisfy condition.

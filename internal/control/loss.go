@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,8 +56,8 @@ func (q *changeQueue) declareLosses(ctx context.Context, change Change) (Change,
 		q.lostNodes[node] = time.Now().Add(attemptTimeout)
 	}
 	for _, s := range recovering {
-		if s.report.Disk.IsRecovering() {
-			s.loss = lossDeclared
+		if s.report.Disk.IsRecovering() && (s.loss != lossDeclared || s.lossEpoch == 0) {
+			s.loss, s.lossEpoch, change.namesRecoveringNode = lossDeclared, 0, true
 		}
 	}
 	for _, s := range unlisted {
@@ -102,8 +103,41 @@ func (q *changeQueue) splitDeclaredLosses(nodes []committee.NodeID) (recovering 
 	return recovering, down, nil
 }
 
-// waitForLossDelivery returns once the nodes of sessions know that they may sync from whatever indexes remain.
-func (q *changeQueue) waitForLossDelivery(ctx context.Context, sessions []*session) error {
+func (s *snapshot) isLost(node committee.NodeID) bool {
+	member, _ := s.findMember(node)
+	return member.Lost
+}
+
+// exceedsTolerableLoss reports whether a round of some partition may do without the indexes of more than f shards.
+func (s *snapshot) exceedsTolerableLoss() bool {
+	if s.committee == nil {
+		return false
+	}
+	for _, shards := range s.committee.SelectSlots(func(slot committee.Slot) bool {
+		return s.isLost(slot.Voter) || s.isLost(slot.Owner)
+	}) {
+		if shards.Count() >= s.committee.Params.GetDecodeThreshold() {
+			return true
+		}
+	}
+	return false
+}
+
+// areRemainingHoldersSynced reports whether the holders have markers of the era of s, except those that are declared lost.
+func (v *clusterView) areRemainingHoldersSynced(s *snapshot) bool {
+	return s.committee != nil && len(v.listAwaitedHolders(s.committee, func(holder *session) bool {
+		return holder.report.SyncedEra >= s.committee.Era || holder.loss == lossDeclared
+	})) == 0
+}
+
+// deliverLosses returns once the nodes of sessions know that they may sync from whatever indexes remain. epoch includes
+// the declaration.
+func (q *changeQueue) deliverLosses(ctx context.Context, sessions []*session, epoch uint64) error {
+	q.mutex.Lock()
+	for _, s := range sessions {
+		s.lossEpoch = cmp.Or(s.lossEpoch, epoch)
+	}
+	q.mutex.Unlock()
 	isUnaware := func(s *session) bool { return s.loss == lossDeclared && !s.report.IsLossDeclared }
 	isMet, err := q.pollUntil(ctx, callTimeout, func() bool { return !slices.ContainsFunc(sessions, isUnaware) })
 	if err == nil && !isMet {

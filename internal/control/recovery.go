@@ -146,14 +146,12 @@ func (r *recovery) getUndeclaredEmptyNodesLocked() []committee.NodeID {
 func (r *recovery) mayHaveLostEpochs() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.current.committee != nil {
-		if r.isCommitteeConfirmedLocked() {
-			return false
-		}
-		for node := range r.checkpointReplicas {
-			if r.isLostLocked(node) {
-				return true
-			}
+	if r.current.committee != nil && r.isCommitteeConfirmedLocked() {
+		return false
+	}
+	for _, member := range r.current.getMembers() {
+		if r.isLostLocked(member.ID) && (!member.Lost || r.checkpointReplicas[member.ID] > 0) {
+			return true
 		}
 	}
 	for _, s := range r.sessions {

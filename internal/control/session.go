@@ -52,6 +52,8 @@ type session struct {
 	version string
 
 	loss lossDeclaration
+	// lossEpoch is an epoch that includes the declaration, or 0 until there is one.
+	lossEpoch uint64
 
 	reportSequence uint64
 	report         membership.NodeReport

@@ -47,6 +47,8 @@ type state struct {
 	Formats formats `cbor:"11,keyasint,omitzero"`
 	// MinEra does the same for its era.
 	MinEra blob.Era `cbor:"110,keyasint,omitempty"`
+	// UnsyncedEraCount is the number of eras that losses have started since every holder was last seen synced.
+	UnsyncedEraCount int `cbor:"111,keyasint,omitempty"`
 	// GenesisID is random, and tells apart two histories that began with the same keys. Zero means unknown.
 	GenesisID uint64 `cbor:"60,keyasint,omitempty"`
 	// MinEpoch is the lowest number that the next reservation may take.
@@ -87,6 +89,8 @@ type pendingChanges struct {
 	IgnoresRoom bool `cbor:"20,keyasint,omitempty"`
 	// IsDeferred means that the latest epoch could not be planned, so that the slots have yet to follow the member edits.
 	IsDeferred bool `cbor:"60,keyasint,omitempty"`
+	// HasLoss makes the epoch the committee's LossEpoch.
+	HasLoss bool `cbor:"110,keyasint,omitempty"`
 }
 
 // getDeferred returns what remains of p once its epoch has started.

@@ -45,6 +45,13 @@ func (e *stateEditor) recordControllerSet(next *snapshot) {
 	}
 }
 
+// outrankLostState precedes the signing of the first committee after a skip. A process that returns with a lost checkpoint
+// or policy replaces it only with a higher number, and the controllers would take a higher one for the later.
+func (e *stateEditor) outrankLostState(next *snapshot) {
+	next.revision = max(next.revision, 1000*e.getUnixMilli())
+	e.replacePolicy(next, next.policy)
+}
+
 func (e *stateEditor) signDraft(s *snapshot, draft committee.Draft) (*committee.Committee, error) {
 	draft.Epoch, draft.WriterKeys = s.reservedEpoch, s.getWriterKeys()
 	draft.Revocations = s.getRevocations(draft)
@@ -58,6 +65,11 @@ func (e *stateEditor) signDraft(s *snapshot, draft committee.Draft) (*committee.
 func (e *stateEditor) mergeSnapshot(next, other *snapshot, checkpointEpoch uint64) error {
 	if checkpointEpoch > max(other.getEpoch(), next.getEpoch()) {
 		return newInvalidError("the checkpoint of epoch %d lacks its committee", checkpointEpoch)
+	}
+	if next.reservedEpoch < other.getSkipEpoch() {
+		// The controllers' own disks are from before the skip.
+		next.state, next.revision = state{Restrictions: next.Restrictions, IsRestored: next.IsRestored, IsCollected: next.IsCollected}, 0
+		next.allocateMaps()
 	}
 	if other.getEpoch() > next.getEpoch() {
 		e.config.Logger.Warn("the stored state was behind", "stored_epoch", next.getEpoch(), "epoch", other.getEpoch())
@@ -80,6 +92,10 @@ func (e *stateEditor) mergeSnapshot(next, other *snapshot, checkpointEpoch uint6
 		next.policy, next.documents.Policy = other.policy, other.documents.Policy
 	}
 	e.mergeRestrictions(next, other.Restrictions)
+	if other.reservedEpoch < next.getSkipEpoch() {
+		next.mergeAdmins(next.policy.Admins)
+		return nil
+	}
 	forgetRevokedCounters(other.StoreCounters, checkpointEpoch, next.committee)
 	next.mergeAdmins(other.Admins)
 	next.mergeCheckpoint(other, checkpointEpoch == next.getEpoch())

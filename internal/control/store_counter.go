@@ -44,7 +44,8 @@ func (c *counterTracker) getStoreCounterLocked(node committee.NodeID) committee.
 // recordDiskReportLocked keeps the node's counter, unless it comes from an old store.
 func (c *counterTracker) recordDiskReportLocked(node committee.NodeID, s *session) {
 	_, isMember := c.current.findMember(node)
-	if counter := s.report.StoreCounter; isMember && counter.Covers(c.getStoreCounterLocked(node)) {
+	isAfterSkip := s.report.Epoch >= c.current.getSkipEpoch()
+	if counter := s.report.StoreCounter; isMember && isAfterSkip && counter.Covers(c.getStoreCounterLocked(node)) {
 		c.storeCounters[node] = counter
 	}
 	if s.loss == lossDeclared && !s.report.Disk.IsRecovering() && s.report.Disk != membership.DiskFailed {
@@ -59,7 +60,8 @@ func (c *counterTracker) buildStoreReply(peer identity.Peer, s *session) *member
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	reply := &membership.StoreReply{IsLossDeclared: s.loss == lossDeclared}
+	// The node must not vote again before it has the era that follows the loss.
+	reply := &membership.StoreReply{IsLossDeclared: s.loss == lossDeclared && s.lossEpoch != 0 && s.report.Epoch >= s.lossEpoch}
 	// In a state that precedes the node's enrollment, its name may be that of another node.
 	if s.credential == nil || s.credential.EnrollmentEpoch <= c.current.getEpoch() {
 		reply.Counter = c.getStoreCounterLocked(committee.NodeID(peer.ID))

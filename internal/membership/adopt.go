@@ -49,8 +49,9 @@ func (a *Agent) adoptCommittee(next *committee.Committee, persist persistFunc) e
 			next.Epoch, next.GetFormat(), a.committee.GetFormat())
 	}
 	// Only an index depends on the era. Other processes follow a cluster that has lost its state, and so its era.
-	if a.config.Self.Role == identity.RoleNode && next.Era < a.committee.GetEra() {
-		return fmt.Errorf("the committee of epoch %d has era %d, but era %d is active", next.Epoch, next.Era, a.committee.Era)
+	if a.config.Self.Role == identity.RoleNode && next.HasReusedEra(a.committee) {
+		a.deliverStoreReply(&StoreReply{HasLostHistory: true})
+		return fmt.Errorf("the committee of epoch %d has era %d, and does not descend from era %d", next.Epoch, next.Era, a.committee.Era)
 	}
 	if err := persist(committeeFile, next.Bytes()); err != nil {
 		return err

@@ -48,6 +48,8 @@ type StoreReply struct {
 	Counter committee.StoreCounter `cbor:"1,keyasint"`
 	// IsLossDeclared means that the operator has given up the store that an empty or old one replaces.
 	IsLossDeclared bool `cbor:"2,keyasint,omitempty"`
+	// HasLostHistory is set, alone, by an agent that refuses a committee because of Committee.HasReusedEra.
+	HasLostHistory bool `cbor:"-"`
 }
 
 // SetStoreReplyHandler makes the agent pass each StoreReply to handle, which must not block.

@@ -27,22 +27,23 @@ func (s *service) handleImportPair(_ context.Context, call *rpc.Call, request *w
 	// The authority is read first, so that it covers the entry.
 	authorityError := s.checkFreshAuthority(partition)
 	entry, err := s.store.GetEntry(request.ID)
-	var state wire.PairState
+	var reply wire.ImportPairReply
 	switch {
 	case err != nil:
 	case !s.reconciler.Collector.GetRetention(s.reconciler.GetRoles()).IsRetained(entry.Record):
 		if err = authorityError; err == nil {
-			state, err = s.classifyAbsentBlob(entry)
+			reply, err = s.classifyAbsentBlob(entry)
 		}
 	case len(call.Payload) == 0:
-		state, err = s.verifyHeldPair(entry, request.Shard)
+		reply.State, err = s.verifyHeldPair(entry, request.Shard)
 	default:
-		state, err = s.writeImportedGroup(call, request, entry.Record)
+		reply.State, err = s.writeImportedGroup(call, request, entry.Record)
 	}
 	if err != nil {
 		return err
 	}
-	return sendReply(call, wire.ImportPairReply{Stamp: s.getStamp(), State: state})
+	reply.Stamp = s.getStamp()
+	return sendReply(call, reply)
 }
 
 func (s *service) checkFreshAuthority(partition int) error {
@@ -52,15 +53,22 @@ func (s *service) checkFreshAuthority(partition int) error {
 	return nil
 }
 
-func (s *service) classifyAbsentBlob(entry store.Entry) (wire.PairState, error) {
+// classifyAbsentBlob answers for a blob without a live record. A tombstone ends only its own reference, and after a loss the
+// index may lack the others. Only a later deletion of all references covers those.
+func (s *service) classifyAbsentBlob(entry store.Entry) (wire.ImportPairReply, error) {
+	lossEpoch := s.config.Agent.GetCommittee().LossEpoch
+	reply := wire.ImportPairReply{State: wire.PairUnknown, MayLackReferences: lossEpoch != 0}
 	if len(s.store.GetUndecidedRecords(entry.ID)) > 0 {
-		return 0, fmt.Errorf("blob %s has an undecided record of a retired writer key", entry.ID)
+		return reply, fmt.Errorf("blob %s has an undecided record of a retired writer key", entry.ID)
 	}
-	hasOnlyReservations, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool { return record.IsReservation })
-	if hasOnlyReservations {
-		return wire.PairUnknown, err
-	}
-	return wire.PairDeleted, err
+	_, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
+		if !record.IsReservation {
+			coversLostReferences := record.Reference == blob.AllReferences && record.Purpose == blob.PurposeNone && record.Epoch >= lossEpoch
+			reply.State, reply.MayLackReferences = wire.PairDeleted, reply.MayLackReferences && !coversLostReferences
+		}
+		return true
+	})
+	return reply, err
 }
 
 // verifyHeldPair reads the pair from the device, since the operator may delete the other copy.

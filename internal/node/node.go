@@ -95,7 +95,7 @@ func New(config Config) *Node {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Node{config: config}
+	return &Node{config: config, storeState: storeState{lostHistory: make(chan struct{})}}
 }
 
 // IsReady reports whether the node serves requests.
@@ -129,9 +129,12 @@ func (n *Node) Run(ctx context.Context) error {
 		self := identity.Peer{Role: identity.RoleNode, ID: string(n.config.ID)}
 		probe.Run(ctx, probe.Config{Self: self, Endpoint: n.config.Endpoint, Agent: n.config.Agent, CheckDisk: n.checkDisk})
 	})
+	serviceContext, cancelService := context.WithCancel(ctx)
+	waitGroup.Go(func() { n.cancelOnLostHistory(ctx, cancelService) })
 	for isFirst := true; ; isFirst = false {
-		err := n.runService(ctx, client)
-		if ctx.Err() != nil {
+		err := n.runService(serviceContext, client)
+		if serviceContext.Err() != nil {
+			<-ctx.Done() // The heartbeats continue.
 			return nil
 		}
 		isTransient := errors.Is(err, store.ErrReopen) || errors.Is(err, store.ErrFull)

@@ -26,6 +26,9 @@ type storeState struct {
 	// isDirectoryEmpty means that the node has had a store, but started without a committee. It is
 	// reported until the store is open.
 	isDirectoryEmpty atomic.Bool
+	// lostHistory is closed at the first StoreReply with HasLostHistory.
+	lostHistory     chan struct{}
+	lostHistoryOnce sync.Once
 }
 
 func (s *storeState) getControllerCounter() committee.StoreCounter {
@@ -49,6 +52,10 @@ func (n *Node) detectEmptyDirectory() {
 }
 
 func (n *Node) applyStoreReply(reply membership.StoreReply) {
+	if reply.HasLostHistory {
+		n.storeState.lostHistoryOnce.Do(func() { close(n.storeState.lostHistory) })
+		return
+	}
 	n.storeState.mutex.Lock()
 	if reply.Counter.Covers(n.storeState.controllerCounter) {
 		n.storeState.controllerCounter = reply.Counter
@@ -65,6 +72,10 @@ func (n *Node) applyStoreReply(reply membership.StoreReply) {
 // GetReport returns what the node tells the controller. While the store is not open, it holds only
 // the reason. It never waits for the disk.
 func (n *Node) GetReport() (report membership.NodeReport) {
+	if n.hasLostHistory() {
+		describeDiskError(&report.DiskReport, errLostHistory)
+		return report
+	}
 	current := n.service.Load()
 	if current == nil {
 		n.storeState.mutex.Lock()

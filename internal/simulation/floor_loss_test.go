@@ -216,6 +216,8 @@ func TestFloorReplayedReferenceIsNotRestorable(t *testing.T) {
 	runFloorScript(t, func(t *testing.T, s script) {
 		b := s.storeBlob(0)
 		s.requireSuccess(b, newOperation(history.Put, alice), newOperation(history.Delete, alice))
+		s.loseEveryIndex(b) // Only a record from before a loss is archived.
+		s.requireSuccess(b, newOperation(history.Put, admin))
 		s.passRetention()
 		snapshot := s.snapshotDisks("C")
 		s.storeBlob(0)
@@ -289,7 +291,8 @@ func TestFloorGatewayFollowsAClusterThatContinuesInAnEarlierEra(t *testing.T) {
 	})
 }
 
-// The successors also refute a young record, if its writer key is retired. It could be forged, so only its content is kept.
+// The successors also refute a young record, if its writer key is retired. It could be forged, so it takes the archives of
+// f + 1 shards to restore it.
 func TestReturningDisksSetAsideTheBlobOfARetiredKey(t *testing.T) {
 	for _, keepsSlots := range []bool{false, true} {
 		t.Run(fmt.Sprint("keepsSlots=", keepsSlots), func(t *testing.T) {
@@ -313,6 +316,14 @@ func TestReturningDisksSetAsideTheBlobOfARetiredKey(t *testing.T) {
 					s.advanceTime(pendingTimeout + time.Minute)
 				}
 				s.requireSetAside("ABCD", b, true)
+				archives := vfs.NewMem()
+				for _, name := range "AB" {
+					_, err := vfs.Clone(s.getNode(name).disk.cloneSyncedFiles(), archives, lostFoundDirectory, "/archives/"+string(name))
+					require.NoError(s.t, err)
+				}
+				require.Equal(s.t, outcomeCounts{importer.Stored: 2}, s.importFiles(archives, s.getLatestCommittee(), true, "/archives"))
+				s.advanceTime(time.Minute)
+				s.requireUncheckedStatus(b, http.StatusOK)
 			})
 		})
 	}

@@ -38,6 +38,4 @@ type CheckReply struct {
 	// those that differ from the request's.
 	HasKey       []bool              `cbor:"110,keyasint,omitempty"`
 	OtherRecords map[int]blob.Record `cbor:"111,keyasint,omitempty"`
-	// LossEpoch is that of DigestsReply. It is set with HasKey.
-	LossEpoch uint64 `cbor:"171,keyasint,omitempty"`
 }

@@ -40,6 +40,8 @@ const (
 type ImportPairReply struct {
 	Stamp
 	State PairState `cbor:"1,keyasint"`
+	// MayLackReferences qualifies PairDeleted: a loss may have taken the records of other references, which are still live.
+	MayLackReferences bool `cbor:"2,keyasint,omitempty"`
 }
 
 // ImportRecordsRequest offers at most MaxPageRecords records of one partition, from the index of another store.

@@ -33,8 +33,6 @@ type DigestsReply struct {
 	// Undecided is one page of the records of retired writer keys that the node has neither merged nor refuted.
 	Undecided        []blob.Record `cbor:"20,keyasint,omitempty"`
 	HasMoreUndecided bool          `cbor:"21,keyasint,omitempty"`
-	// LossEpoch is the result of store.RecordIndex.GetLossEpoch.
-	LossEpoch uint64 `cbor:"171,keyasint,omitempty"`
 }
 
 // ListRequest asks for records that the sender lacks.
@@ -136,6 +134,8 @@ type ConfirmRequest struct {
 	Partition int           `cbor:"1,keyasint,omitempty"`
 	Shard     int           `cbor:"2,keyasint,omitempty"`
 	Items     []ConfirmItem `cbor:"3,keyasint"`
+	// Epoch is that of the sender, or 0 if that runs d74b435e.
+	Epoch uint64 `cbor:"172,keyasint,omitempty"`
 }
 
 // ConfirmItem is one pair of the sender, with the record that keeps it longest, if there is any.

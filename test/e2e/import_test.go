@@ -118,7 +118,7 @@ func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 	c.runOperatorCommand(t, "nodes", "drain", "a", "b", "c", "d", "--force")
 	waitUntilSettled(t, directory)
 	blobs := gateway.putBlobs(t, 6)
-	deletedBefore, deletedAfter := blobs[0], blobs[1]
+	deletedBefore, deletedAfter, takenDown := blobs[0], blobs[1], gateway.putBlobs(t, 1)[0]
 	// The second reference of deletedAfter has a higher generation than the tombstone that the restored cluster writes.
 	for range 2 {
 		for _, deleted := range blobs[:2] {
@@ -135,6 +135,7 @@ func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 	declareAllDisksLost(t, directory)
 	gateway.waitUntilWritable(t)
 	gateway.sendRequest(t, http.MethodDelete, "/v1/blobs/"+deletedAfter.getID(), nil).requireStatus(t, http.StatusNotFound)
+	gateway.sendRequest(t, http.MethodDelete, "/v1/blobs/"+takenDown.getID()+"?all=true", nil).requireStatus(t, http.StatusNoContent)
 
 	var dataDirectories, segmentDirectories []string
 	for _, host := range laterHosts {
@@ -170,7 +171,9 @@ func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedContent, content)
 	}
-	require.NoFileExists(t, filepath.Join(outputDirectory, deletedAfter.getID()))
+	// Without the indexes, nothing shows that no other owner had a reference to deletedAfter.
+	require.FileExists(t, filepath.Join(outputDirectory, deletedAfter.getID()))
+	require.NoFileExists(t, filepath.Join(outputDirectory, takenDown.getID()))
 	c.waitForHealth(t, "degraded", 1, warning)
 
 	for _, dataDirectory := range dataDirectories {
@@ -180,6 +183,7 @@ func TestForgottenNodesGiveTheirDataBack(t *testing.T) {
 	gateway.waitForBlobs(t, blobs[2:])
 	gateway.requireAbsentBlob(t, deletedBefore)
 	gateway.requireAbsentBlob(t, deletedAfter)
+	gateway.requireAbsentBlob(t, takenDown)
 	for _, host := range laterHosts {
 		require.NoError(t, os.RemoveAll(filepath.Join(host.directory, "data")))
 		require.NoError(t, os.Mkdir(filepath.Join(host.directory, "data"), 0o700))

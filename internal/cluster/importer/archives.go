@@ -2,6 +2,7 @@ package importer
 
 import (
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/store"
 )
 
@@ -26,6 +27,28 @@ func (m *importer) listArchives(paths []string) map[int][]string {
 		}
 	}
 	return archivePaths
+}
+
+// readArchiveHeaders returns the headers of one partition by path. Their Records include the refuted ones that f + 1 shards
+// have held. One of those is honest, so a stolen writer key cannot have forged them.
+func (m *importer) readArchiveHeaders(paths []string) map[string]*store.ArchiveHeader {
+	headers, holders := map[string]*store.ArchiveHeader{}, map[blob.Record]committee.ShardSet{}
+	for _, path := range paths {
+		if header := m.readArchiveHeader(path); header != nil {
+			headers[path] = header
+			for _, refuted := range header.RefutedRecords {
+				holders[refuted.Record] = holders[refuted.Record].Union(refuted.Shards)
+			}
+		}
+	}
+	for _, header := range headers {
+		for _, refuted := range header.RefutedRecords {
+			if holders[refuted.Record].Count() >= m.params.GetDecodeThreshold() {
+				header.Records = append(header.Records, refuted.Record)
+			}
+		}
+	}
+	return headers
 }
 
 // readArchiveHeader returns nil if path is no archive, or after it has reported an error. An archive has no tombstone, so

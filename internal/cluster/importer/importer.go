@@ -80,6 +80,8 @@ type importer struct {
 	params  blob.Params
 	// indexOutcomes has the blobs that the indexes in the input make Restorable or Deleted.
 	indexOutcomes map[blob.ID]Outcome
+	// indexedIDs has the blobs of which those indexes have a usable record. It is filled only after a loss.
+	indexedIDs map[blob.ID]bool
 
 	mutex sync.Mutex // guards the fields below, and serialises OnResult
 	// damagedResults and unknownResults are decided once all files have been read.
@@ -97,7 +99,7 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	}
 	m := &importer{
 		Config: config, cluster: newClusterClient(config, current), params: current.Params,
-		indexOutcomes: map[blob.ID]Outcome{}, unknownResults: map[blob.ID][]Result{},
+		indexOutcomes: map[blob.ID]Outcome{}, indexedIDs: map[blob.ID]bool{}, unknownResults: map[blob.ID][]Result{},
 	}
 	// Pairs follow the records, since an owner stores none without its record.
 	if err := m.importIndexes(ctx, found); err != nil {

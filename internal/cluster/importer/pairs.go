@@ -68,6 +68,9 @@ func (m *importer) sendPair(
 			return Stored, nil
 		}
 	}
+	if reply.State == wire.PairDeleted && reply.MayLackReferences && !m.indexedIDs[pair.ID] {
+		return Unknown, nil
+	}
 	outcome, isKnown := stateOutcomes[reply.State]
 	if !isKnown {
 		return Failed, fmt.Errorf("node %s has answered with the unknown state %d", owner, reply.State)

@@ -37,10 +37,8 @@ func (m *importer) importIndexes(ctx context.Context, found inputs) error {
 	}
 	for partition := range m.params.PartitionCount {
 		sources := maps.Clone(indexes)
-		for _, path := range archivePaths[partition] {
-			if header := m.readArchiveHeader(path); header != nil {
-				sources[path] = archiveSource{header}
-			}
+		for path, header := range m.readArchiveHeaders(archivePaths[partition]) {
+			sources[path] = archiveSource{header}
 		}
 		if err := m.importPartition(ctx, partition, sources); err != nil {
 			m.reportResult(Result{Path: strings.Join(paths, ", "), Outcome: Failed, Err: fmt.Errorf("partition %d: %w", partition, err)})
@@ -60,6 +58,11 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 	records, markerEra, err := m.listRecords(partition, indexes)
 	if err != nil {
 		return err
+	}
+	if m.cluster.committee.Load().LossEpoch != 0 {
+		for _, record := range records {
+			m.indexedIDs[record.ID] = true
+		}
 	}
 	request := wire.ImportRecordsRequest{Partition: partition, MarkerEra: markerEra}
 	var newTombstones, newReferences []blob.Record

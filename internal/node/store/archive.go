@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/bufferpool"
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/disk"
 )
 
@@ -34,6 +35,14 @@ type ArchiveHeader struct {
 	// Marker is the result of GetLastMarker.
 	Marker  Marker        `cbor:"2,keyasint"`
 	Records []blob.Record `cbor:"3,keyasint"`
+	// RefutedRecords are of retired writer keys, so each counts only if f + 1 shards have held it.
+	RefutedRecords []RefutedRecord `cbor:"4,keyasint,omitempty"`
+}
+
+// RefutedRecord is a record, and the shards whose pairs it has kept on the node.
+type RefutedRecord struct {
+	Record blob.Record        `cbor:"1,keyasint"`
+	Shards committee.ShardSet `cbor:"2,keyasint"`
 }
 
 // IsArchiveFull reports whether an archive of entries should get no more, so that the erasure of the originals can make

@@ -47,8 +47,7 @@ type index struct {
 	buffers         []partitionBuffer
 	bufferedCount   int
 	values          map[string]bufferedValue // by key, until they are durable
-	lossEpoch       uint64
-	sequence        uint64 // of the last change
+	sequence        uint64                   // of the last change
 	durableSequence uint64
 	flushed         chan struct{} // closed and replaced when durableSequence advances
 

@@ -124,7 +124,7 @@ func (l loader) loadIndex() error {
 		return err
 	}
 	isOld, err := l.loadCounters()
-	if err := cmp.Or(err, l.collector.loadErasedBytes(), l.loadUndecidedRecords(), l.index.loadLossEpoch()); err != nil {
+	if err := cmp.Or(err, l.collector.loadErasedBytes(), l.loadUndecidedRecords()); err != nil {
 		return err
 	}
 	if version > 0 {

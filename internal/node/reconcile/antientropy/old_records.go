@@ -115,7 +115,7 @@ func (s *Syncer) describeOldRecords(request wire.CheckRequest, reply *wire.Check
 	}
 	// Under a later floor, the index would call a key absent whose tombstone the caller still needs.
 	reply.Epoch = current.GetEpoch()
-	reply.IsSynced, reply.LossEpoch = reply.IsSynced && s.Store.IsSynced(request.Partition), s.Store.GetLossEpoch()
+	reply.IsSynced = reply.IsSynced && s.Store.IsSynced(request.Partition)
 	s.queueOffer(refuted)
 	return nil
 }
@@ -125,7 +125,6 @@ func (s *Syncer) requestOldRecordCheck(
 	ctx context.Context, c *committee.Committee, node committee.NodeID, partition int, records []blob.Record,
 ) (reply wire.CheckReply, isValid bool) {
 	reply, err := s.requestRecordCheck(ctx, c, node, wire.CheckRequest{Partition: partition, Records: records, AreOld: true})
-	s.Store.RaiseLossEpoch(min(reply.LossEpoch, c.Epoch))
 	return reply, err == nil && reply.Epoch == c.Epoch && len(reply.HasKey) == len(records)
 }
 
@@ -213,7 +212,7 @@ func (s *Syncer) removeOldRecords(ctx context.Context, partition int, records []
 	retention := s.Collector.GetRetention(s.GetRoles())
 	var deleted, unknown []blob.Record
 	for _, record := range records {
-		if retention.IsRetained(&record) && s.Store.MayHaveLost(&record) {
+		if retention.IsRetained(&record) && s.Agent.GetCommittee().MayHaveLost(&record) {
 			unknown = append(unknown, record)
 		} else {
 			deleted = append(deleted, record)

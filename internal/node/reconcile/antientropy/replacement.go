@@ -79,7 +79,7 @@ func (s *Syncer) replaceRecord(ctx context.Context, record blob.Record) error {
 	if err != nil {
 		return err
 	}
-	if retention := s.Collector.GetRetention(s.GetRoles()); retention.IsRetained(&record) && s.Store.MayHaveLost(&record) {
+	if retention := s.Collector.GetRetention(s.GetRoles()); retention.IsRetained(&record) && s.Agent.GetCommittee().MayHaveLost(&record) {
 		err := s.Collector.SetAsideRecords(ctx, partition, []blob.Record{record}, committee.NewFullSet(s.Params.ShardCount), func([]blob.Record) error { return nil })
 		if err != nil {
 			return err

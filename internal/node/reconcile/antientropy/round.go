@@ -195,9 +195,3 @@ func (s *syncRound) isComplete() bool {
 func (s *syncRound) isReportable() bool {
 	return s.byVoter.Count() >= s.quorum || s.isComplete()
 }
-
-// hasLoss reports whether a complete or reportable round does without the indexes of more than f shards.
-func (s *syncRound) hasLoss() bool {
-	synced := s.byVoter.Subtract(s.withoutVoter).Union(s.byOwner)
-	return synced.Count() < s.quorum && (s.isLossDeclared || s.declaredLost.Union(s.withoutVoter).Subtract(synced).Count() > s.quorum/2)
-}

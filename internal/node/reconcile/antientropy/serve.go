@@ -33,7 +33,7 @@ func (s *Syncer) GetDigests(request wire.PartitionsRequest) (reply wire.DigestsR
 		}
 		digests = append(digests, digest...)
 	}
-	if reply.LossEpoch = s.Store.GetLossEpoch(); request.DigestsHash != nil && *request.DigestsHash == blob.Sum(digests) {
+	if request.DigestsHash != nil && *request.DigestsHash == blob.Sum(digests) {
 		reply.IsEqual, digests = true, nil
 	}
 	return reply, digests, nil

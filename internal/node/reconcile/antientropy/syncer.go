@@ -280,14 +280,11 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 	lock.Lock()
 	defer lock.Unlock()
 	s.mutex.Lock()
-	wasDropped, hasLoss := state.round != round, round.hasLoss()
+	wasDropped := state.round != round
 	s.mutex.Unlock()
 	// Under a higher floor, the round's polls may have ignored records that the marker would promise.
 	if wasDropped || s.Agent.GetCommittee().Era.GetFloor() != round.era.GetFloor() {
 		return
-	}
-	if hasLoss {
-		s.Store.RaiseLossEpoch(round.epoch)
 	}
 	// A periodic round promises nothing durable, so it also completes on a failing disk.
 	isFirst := s.GetSyncTime(partition) == nil
@@ -321,7 +318,6 @@ func (s *Syncer) publishRound(partition int, round *syncRound, isComplete, needs
 // countAnswers adds a peer's merged indexes to the open rounds.
 func (s *Syncer) countAnswers(poll indexPoll, reply wire.DigestsReply, partitions committee.PartitionSet) {
 	memberIndex := poll.committee.GetMemberIndex(poll.member.ID)
-	s.Store.RaiseLossEpoch(min(reply.LossEpoch, poll.committee.Epoch))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for partition := range partitions.All() {

@@ -29,13 +29,19 @@ func (c *Collector) SetAsideRecords(
 				return err
 			}
 			entry.Pairs = slices.DeleteFunc(slices.Clone(c.Store.IncludeUnreadablePairs(entry).Pairs), func(pair store.Pair) bool { return !shards.Has(pair.Shard) })
-			if len(entry.Pairs) > 0 {
-				entries, header.Records = append(entries, entry), append(header.Records, records[start:batchSize]...)
+			if len(entry.Pairs) == 0 {
+				continue
+			}
+			entries = append(entries, entry)
+			for _, record := range records[start:batchSize] {
+				if c.GetRoles().View.Committee.IsOld(&record) {
+					header.Records = append(header.Records, record)
+				} else {
+					header.RefutedRecords = append(header.RefutedRecords, store.RefutedRecord{Record: record, Shards: entry.GetShards()})
+				}
 			}
 		}
 		if len(entries) > 0 {
-			// The others were refuted for their retired key, and an import would not check that again.
-			header.Records = slices.DeleteFunc(header.Records, func(record blob.Record) bool { return !c.GetRoles().View.Committee.IsOld(&record) })
 			var err error
 			if header.Marker, err = c.Store.GetLastMarker(partition); err == nil {
 				err = c.Store.WriteArchive(ctx, header, entries)

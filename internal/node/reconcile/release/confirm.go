@@ -49,7 +49,9 @@ func (r *Releaser) confirmItems(
 	defer lock.Unlock()
 	current := r.GetRoles()
 	reply.Epoch = current.GetEpoch()
-	if !r.GetAuthoritativeShards(current, request.Partition).Has(request.Shard) {
+	// A source whose epoch precedes a skip may have records of an era that the cluster has reused.
+	isBeforeSkip := request.Epoch != 0 && request.Epoch < current.View.Committee.GetSkipEpoch()
+	if isBeforeSkip || !r.GetAuthoritativeShards(current, request.Partition).Has(request.Shard) {
 		return reply, nil, nil
 	}
 	if err := r.Syncer.MergeRecords(request.Partition, records); err != nil {
@@ -71,6 +73,8 @@ func (r *Releaser) confirmItems(
 		}
 		if isUnknown, err := r.isUnknownRecord(policy, item.Record); err != nil {
 			return reply, nil, err
+		} else if isUnknown && request.Epoch == 0 {
+			continue // A source of d74b435e would erase the pair without an archive.
 		} else if isUnknown {
 			reply.UnknownItems = append(reply.UnknownItems, index)
 		}
@@ -91,7 +95,7 @@ func (r *Releaser) confirmItems(
 
 // isUnknownRecord reports whether record, which may be nil, is live, and the index has refused it and may have lost it.
 func (r *Releaser) isUnknownRecord(policy gc.Retention, record *blob.Record) (bool, error) {
-	if !policy.IsRetained(record) || !r.Store.MayHaveLost(record) {
+	if !policy.IsRetained(record) || !r.Agent.GetCommittee().MayHaveLost(record) {
 		return false, nil
 	}
 	return r.Store.IsNewRecord(*record)

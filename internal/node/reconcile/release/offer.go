@@ -27,7 +27,8 @@ type offer struct {
 }
 
 func newOffer(source *assignment.Node, c *committee.Committee, slot assignment.Slot) *offer {
-	return &offer{source, c, wire.ConfirmRequest{Partition: slot.Partition, Shard: slot.Shard}, map[blob.ID]bool{}, map[blob.ID][]blob.Record{}}
+	request := wire.ConfirmRequest{Partition: slot.Partition, Shard: slot.Shard, Epoch: c.Epoch}
+	return &offer{source, c, request, map[blob.ID]bool{}, map[blob.ID][]blob.Record{}}
 }
 
 // addEntry offers the pair of entry once for each record that keeps it. The owner would otherwise collect the pair
