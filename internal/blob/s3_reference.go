@@ -10,3 +10,9 @@ func (r Reference) IsS3() bool {
 	namespace, _, hasNamespace := strings.Cut(r.Name, "/")
 	return hasNamespace && slices.Contains([]string{"s3", "s3-part", "s3-deleted-key", "s3-catalog"}, namespace)
 }
+
+// RetainedPrefix starts the names of the references by which the S3 front end retains deleted content.
+const RetainedPrefix = "s3/retained/"
+
+// IsRetained reports whether the name of r starts with RetainedPrefix. It implies IsS3.
+func (r Reference) IsRetained() bool { return strings.HasPrefix(r.Name, RetainedPrefix) }

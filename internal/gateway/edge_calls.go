@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
@@ -64,6 +65,16 @@ func (g *Gateway) HandleEdgeCall(ctx context.Context, call *rpc.Call) error {
 	return fmt.Errorf("%s may not call method %d", call.Peer, call.Method)
 }
 
+// authorizeEdgeRead authenticates an edge's read of id. A token that names another blob may be that of a site, whose
+// manifest the edge has checked. Its audience includes only that site's reference.
+func (g *Gateway) authorizeEdgeRead(w *responseWriter, presented credentials, id blob.ID) error {
+	if err := cmp.Or(g.authorizeRead(w, presented, id)); !errors.Is(err, errForeignBlob) {
+		return err
+	}
+	w.siteID = *w.caller.signed.BlobID
+	return nil
+}
+
 // serveEdgeRead counts and logs the call like a read over HTTP.
 func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	var request wire.EdgeReadRequest
@@ -86,20 +97,21 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	}
 	// A token that does not allow the read gets what the public may.
 	presented := credentials{secret: string(request.Token), owners: []string{request.Audience}, client: request.Client, gracePeriod: g.getGracePeriod(request.ID, request.Token, request.Ticket)}
-	_, tokenError := g.authorizeEdgeRead(outcome, presented, request.ID)
-	isAudienceProven := tokenError == nil && outcome.caller.Owner == request.Audience ||
-		len(request.Token) == 0 && g.isPrewarmAudience(request.ID, request.Audience)
-	if !isAudienceProven {
-		request.Audience = ""
+	tokenError := g.authorizeEdgeRead(outcome, presented, request.ID)
+	var audience blob.Audience
+	if tokenError == nil && outcome.caller.Owner == request.Audience {
+		audience = outcome.caller.getAudience(request.ID)
+	} else if len(request.Token) == 0 && g.isPrewarmAudience(request.ID, request.Audience) {
+		audience.Owner = request.Audience
 	}
 	c, err := g.config.GetCommittee(), g.checkBlocklist(request.ID)
 	if c == nil {
 		err = errNoCommittee
 	} else if err == nil {
 		request.Client = httpserver.GetClientKey(request.Client)
-		trace, err = g.fetcher.ServeEdgeRead(ctx, call, request, c.Params)
+		trace, err = g.fetcher.ServeEdgeRead(ctx, call, request, audience, c.Params)
 	}
-	if !isAudienceProven && errors.Is(err, liveness.ErrNotFound) {
+	if audience.Owner != request.Audience && errors.Is(err, liveness.ErrNotFound) {
 		err = cmp.Or(tokenError, error(errForbidden))
 	}
 	if outcome.statusTime, outcome.sentBytes = time.Now(), trace.FilledBytes; err == nil {

@@ -49,8 +49,10 @@ type fakeCluster struct {
 	blocked map[blob.ID]bool
 	// privateOwners has the only audience of each private blob.
 	privateOwners map[blob.ID]string
-	// otherRecords are the references besides those in records. Only a listing shows them.
+	// otherRecords are the references besides those in records, which alone are passed to a sink.
 	otherRecords []blob.Record
+	// isRecordStale means that the record of a private blob in records is deleted, and one node still sends it.
+	isRecordStale bool
 	// metadata has the blobs whose stripes come with a proof.
 	metadata map[blob.ID]*blob.Metadata
 	// latency follows the existence check of each call. bytesPerSecond 0 is unlimited.
@@ -86,17 +88,33 @@ func (c *fakeCluster) getFetchedBytes() (size int) {
 }
 
 func (c *fakeCluster) Fetch(ctx context.Context, request download.Request, sink download.Sink) (liveness.Result, error) {
-	var record blob.Record
-	var owner string
-	c.editState(func() { record, owner = c.records[request.ID], c.privateOwners[request.ID] })
-	if owner != "" && owner != request.Audience {
+	result, isAllowed := c.decideRead(request.ID, request.Audience)
+	if !isAllowed {
 		request.ID = blob.ID{}
 	}
 	err := c.fetchStripes(ctx, request, sink)
 	if err == nil && c.afterStripes != nil {
 		err = c.afterStripes(ctx)
 	}
-	return liveness.Result{Record: record, ExpiresAt: record.ExpiresAt, IsPrivate: owner != ""}, err
+	return result, err
+}
+
+// decideRead counts each record of a private blob as private, and one without an owner as that of the blob's.
+func (c *fakeCluster) decideRead(id blob.ID, audience blob.Audience) (result liveness.Result, isAllowed bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	owner := c.privateOwners[id]
+	if owner == "" {
+		return liveness.Result{Record: c.records[id], ExpiresAt: c.records[id].ExpiresAt}, true
+	}
+	for index, record := range append([]blob.Record{c.records[id]}, c.otherRecords...) {
+		private := record
+		private.Reference.Owner, private.Generation = cmp.Or(record.Reference.Owner, owner), uint32(blob.KindPrivate)
+		if record.ID == id && (index > 0 || !c.isRecordStale) && record.IsLive(time.Now()) && audience.CanRead(&private) {
+			return liveness.Result{Record: record, ExpiresAt: record.ExpiresAt, IsPrivate: true}, true
+		}
+	}
+	return result, false
 }
 
 func (c *fakeCluster) listBlobReferences(_ context.Context, _ *committee.Committee, id blob.ID, visit func(blob.Record, bool)) error {
@@ -300,7 +318,6 @@ func (c *fakeCluster) startGateway(t testing.TB, config Config) *harness {
 	}
 	link := &gatewayLink{fakeCluster: c}
 	config.Downloader, config.WriterKey, config.ListBlobReferences = link, c.keys.WriterKey, c.listBlobReferences
-	config.FindReference = c.findReference
 	if config.Authorizer == nil {
 		config.Authorizer = staticToken(testToken)
 	}

@@ -82,18 +82,19 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		}
 	}
 	if viaSite != nil {
-		request.ArrivalTime, viaSite.requester = viaSite.arrivalTime, request.Requester
+		request.ArrivalTime = viaSite.arrivalTime
 	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
 	defer reader.Close()
 	w.trace = &reader.Trace
-	result, err := g.openRead(r.Context(), reader, &w.caller)
+	result, err := reader.Open()
 	if err != nil || reader.Trace.IsMiss && w.hasClientLeft() {
 		reader.KeepForRetry()
 	}
 	if viaSite != nil {
-		result, err = g.restrictSiteResult(w, viaSite, reader, result, err)
+		result.ExpiresAt = min(result.ExpiresAt, viaSite.manifestResult.ExpiresAt)
+		result.IsPrivate = result.IsPrivate || viaSite.manifestResult.IsPrivate
 	}
 	record := result.Record
 	ranges, isPartial := resolveRanges(specs, record.Size)
@@ -136,7 +137,7 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 				err = g.checkRevocation(&w.caller)
 			}
 			if err == nil && viaSite != nil {
-				err = g.checkSiteAccess(r.Context(), w, viaSite, reader.IsPrivate())
+				err = g.checkManifest(w.siteID, viaSite)
 			}
 			return err
 		}
@@ -164,7 +165,7 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 // newReadRequest describes a read by the caller of w, without its ranges.
 func newReadRequest(w *responseWriter, id blob.ID, params blob.Params) fetch.ReadRequest {
 	return fetch.ReadRequest{
-		ID: id, Params: params, Audience: w.caller.Owner, Client: httpserver.GetClientKey(w.clientAddress), ArrivalTime: w.startTime,
+		ID: id, Params: params, Audience: w.caller.getAudience(id), Client: httpserver.GetClientKey(w.clientAddress), ArrivalTime: w.startTime,
 		Requester: fetch.Requester{Token: w.caller.secret, RequestID: w.requestID},
 	}
 }

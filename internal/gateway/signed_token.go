@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
@@ -15,13 +16,11 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/gateway/verifier"
 	"github.com/vanterra/gimbal/internal/membership"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/site"
 )
 
 const (
 	signedPathPrefix = "/v1/signed/"
-	// maxReferenceSearchCount limits the concurrent calls of findReferenceOutsideS3, which hold all records of a blob.
-	maxReferenceSearchCount = 4
 	// encodedTokenPrefix is the base64 of the start of a JSON object.
 	encodedTokenPrefix = "eyJ"
 	redactedToken      = "-"
@@ -105,57 +104,43 @@ func (c *caller) getMaxSize() int64 {
 	return *c.signed.MaxSize
 }
 
-// excludesS3 reports whether the private references of S3 give the caller no right. They do to a token that names the blob.
-func (c *caller) excludesS3() bool { return c.signed != nil && c.signed.BlobID == nil }
-
-// openRead is reader.Open for sender. The nodes decide per owner, so a result that rests on S3 may need another reference.
-func (g *Gateway) openRead(ctx context.Context, reader *fetch.Reader, sender *caller) (liveness.Result, error) {
-	result, err := reader.Open()
-	switch record := &result.Record; {
-	case err != nil || !sender.excludesS3() || !result.IsPrivate || !record.Reference.IsS3():
-	case g.config.Upstream != nil:
-		_, err = g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: record.ID, Token: []byte(sender.secret), ExcludesS3: true})
+// getAudience returns the class of references that allow the caller to read blob id. A token that names another blob
+// reaches id only as a file of that site.
+func (c *caller) getAudience(id blob.ID) blob.Audience {
+	audience := blob.Audience{Owner: c.Owner}
+	switch {
+	case c.signed == nil:
+	case c.signed.BlobID == nil:
+		audience.Scope = blob.ScopeOutsideS3
+	case *c.signed.BlobID == id:
+		audience.Scope = blob.ScopeUnretained
 	default:
-		err = g.findReferenceOutsideS3(ctx, record.ID, sender.Owner)
+		audience.Scope, audience.ReferenceName = blob.ScopeReference, site.GetReferenceName(*c.signed.BlobID)
 	}
-	return result, err
+	return audience
 }
 
-// findReferenceOutsideS3 returns liveness.ErrNotFound unless owner may read id without the private references of S3.
-func (g *Gateway) findReferenceOutsideS3(ctx context.Context, id blob.ID, owner string) error {
-	ctx, cancel := context.WithTimeout(ctx, fetch.FirstByteTimeout)
-	defer cancel()
-	if g.referenceSearches.Acquire(ctx, 1) != nil {
-		return errOverloaded
+// decideRead returns the decision on a read of id by the caller of w, and the start of its check. It fetches no content.
+func (g *Gateway) decideRead(ctx context.Context, w *responseWriter, id blob.ID) (result liveness.Result, checkTime time.Time, err error) {
+	c := g.config.GetCommittee()
+	if c == nil {
+		return result, checkTime, errNoCommittee
 	}
-	defer g.referenceSearches.Release(1)
-	outcome := liveness.ErrNotFound
-	if g.config.ListBlobReferences(ctx, g.config.GetCommittee(), id, func(record blob.Record, isDeleted bool) {
-		if !isDeleted && record.IsLive(g.config.Now()) && record.IsVisibleTo(owner) && (!record.IsPrivate() || !record.Reference.IsS3()) {
-			outcome = nil
-		}
-	}) != nil {
-		return newUnavailableError("too few shards listed the blob's references")
-	}
-	return outcome
+	request := newReadRequest(w, id, c.Params)
+	request.ArrivalTime, request.GetRanges = time.Now(), func(int64) []fetch.Range { return nil }
+	reader := g.fetcher.NewReader(ctx, request)
+	defer reader.Close()
+	result, err = reader.Open()
+	return result, reader.GetCheckTime(), err
 }
 
 // checkStoredBlob applies the limits of a signed token to a reference that is added without content.
 func (g *Gateway) checkStoredBlob(w *responseWriter, r *http.Request, id blob.ID) error {
-	maxSize := w.caller.getMaxSize()
-	if maxSize >= blob.MaxSize && !w.caller.excludesS3() {
+	if w.caller.signed == nil {
 		return nil
 	}
-	c := g.config.GetCommittee()
-	if c == nil {
-		return errNoCommittee
-	}
-	request := newReadRequest(w, id, c.Params)
-	request.GetRanges = func(int64) []fetch.Range { return nil }
-	reader := g.fetcher.NewReader(r.Context(), request)
-	defer reader.Close()
-	result, err := g.openRead(r.Context(), reader, &w.caller)
-	if err == nil && result.Record.Size > maxSize {
+	result, _, err := g.decideRead(r.Context(), w, id)
+	if maxSize := w.caller.getMaxSize(); err == nil && result.Record.Size > maxSize {
 		return &http.MaxBytesError{Limit: maxSize}
 	}
 	return err

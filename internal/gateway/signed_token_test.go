@@ -18,6 +18,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/signedtoken"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
@@ -341,32 +342,24 @@ func TestTokenWithoutBlobGainsNothingFromTheReferencesOfS3(t *testing.T) {
 	})
 }
 
-// The edge has the blob cached, so only its requests for tickets can notice the pause.
 func TestTicketRequestSkipsAPausedGateway(t *testing.T) {
 	for pausedIndex := range 3 {
 		runEdgeGroup(t, 3, localRoundTrip, func(t *testing.T, g *edgeGroup) {
 			g.addIssuer()
-			b := g.addPrivateBlob(100)
-			g.editState(func() {
-				record := g.records[b.id]
-				record.Reference, record.Generation = blob.Reference{Owner: signedOwner}, uint32(blob.KindPrivate)
-				g.otherRecords = []blob.Record{g.keys.SignRecord(record)}
-				record.Reference.Name = "s3/key"
-				g.records[b.id] = g.keys.SignRecord(record)
-			})
-			path := getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead}), b.path)
-			requireResponse := func(expectedStatus int, maxDuration time.Duration) {
+			request := wire.TicketRequest{ID: g.addPrivateBlob(100).id, Token: []byte(signToken(t, signedtoken.Claims{Scope: scopeRead}))}
+			requireOutcome := func(expectedError error, maxDuration time.Duration) {
 				startTime := time.Now()
-				require.Equal(t, expectedStatus, g.edge.sendGet(path).Code)
+				_, err := g.edge.gateway.config.Upstream.RequestTicket(t.Context(), request)
+				require.ErrorIs(t, err, expectedError)
 				require.Less(t, time.Since(startTime), maxDuration)
 			}
-			requireResponse(http.StatusOK, 50*time.Millisecond)
+			requireOutcome(nil, 50*time.Millisecond)
 			g.network.Pause(getGatewayID(pausedIndex))
-			requireResponse(http.StatusOK, 50*time.Millisecond)
+			requireOutcome(nil, 50*time.Millisecond)
 			for index := range g.gateways {
 				g.network.Pause(getGatewayID(index))
 			}
-			requireResponse(http.StatusServiceUnavailable, time.Second)
+			requireOutcome(download.ErrUnavailable, time.Second)
 			for index := range g.gateways {
 				g.network.Resume(getGatewayID(index))
 			}

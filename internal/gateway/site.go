@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
@@ -16,6 +17,9 @@ import (
 	"github.com/vanterra/gimbal/internal/signedtoken"
 	"github.com/vanterra/gimbal/internal/site"
 )
+
+// siteRecheckInterval separates a running response's checks that the manifest is live.
+const siteRecheckInterval = time.Second
 
 // manifestMemoryDivisor gives the capacity for parsed manifests, from Config.MemoryBytes.
 const manifestMemoryDivisor = 4
@@ -38,10 +42,9 @@ type siteRead struct {
 	manifestTicket pendingTicket
 	// hasOwnOrigin means that the request names the site's host.
 	hasOwnOrigin bool
-	// arrivalTime starts the timeout that the checks and the file's read share. It excludes the load of the manifest, which may be large.
+	// arrivalTime starts the timeout that the manifest's check and the file's read share. It excludes the load of the manifest, which may be large.
 	arrivalTime time.Time
-	// requester is that of the file's read, and recheckTime is when its response next checks the manifest and the site's reference.
-	requester   fetch.Requester
+	// recheckTime is when the response next checks the manifest.
 	recheckTime time.Time
 }
 
@@ -64,12 +67,12 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	}
 	request := newReadRequest(w, id, c.Params)
 	request.GetRanges = func(int64) []fetch.Range { return nil }
-	read := &siteRead{manifestTicket: pendingTicket{id: id}, hasOwnOrigin: hasOwnOrigin}
+	read := &siteRead{manifestTicket: pendingTicket{id: id}, hasOwnOrigin: hasOwnOrigin, recheckTime: w.startTime.Add(siteRecheckInterval)}
 	request.Requester.Ticket = &read.manifestTicket.value
 	read.manifestReader = g.fetcher.NewReader(r.Context(), request)
 	defer read.manifestReader.Close()
 	// The check precedes the cache of manifests, so a caller without access can neither see an entry nor delay its load.
-	if read.manifestResult, err = g.openRead(r.Context(), read.manifestReader, &w.caller); errors.Is(err, liveness.ErrNotFound) {
+	if read.manifestResult, err = read.manifestReader.Open(); errors.Is(err, liveness.ErrNotFound) {
 		return cmp.Or(tokenError, err)
 	} else if err != nil {
 		return err
@@ -87,6 +90,17 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 		return errNoSiteFile
 	}
 	return g.serveBlob(w, r, read.file.BlobID, presented, tokenError, read)
+}
+
+// checkManifest returns an error if a running response must end because of the manifest siteID.
+func (g *Gateway) checkManifest(siteID blob.ID, s *siteRead) error {
+	if blocklist := g.config.Blocklist; blocklist != nil && blocklist.IsBlocked(siteID) { // The file's check requires a policy.
+		return errBlocked
+	} else if wait.GetAge(s.recheckTime) < 0 {
+		return nil
+	}
+	s.recheckTime = time.Now().Add(siteRecheckInterval)
+	return s.manifestReader.RenewResult()
 }
 
 // getManifest parses the blob of request, which has size bytes, unless that is cached. The caller must have checked its access.

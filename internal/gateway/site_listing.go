@@ -28,7 +28,8 @@ func (g *Gateway) serveSiteBlobs(ctx context.Context, call *rpc.Call, params blo
 		return err
 	}
 	request := fetch.ReadRequest{
-		ID: header.ID, Params: params, Audience: header.Audience, ArrivalTime: time.Now(), GetRanges: func(int64) []fetch.Range { return nil },
+		ID: header.ID, Params: params, Audience: blob.Audience{Owner: header.Audience}, ArrivalTime: time.Now(),
+		GetRanges: func(int64) []fetch.Range { return nil },
 	}
 	reader := g.fetcher.NewReader(ctx, request)
 	defer reader.Close()

@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -36,16 +35,6 @@ type testSite struct {
 	root string
 }
 
-func (c *fakeCluster) findReference(ctx context.Context, id blob.ID, reference blob.Reference) (expiresAt int64, err error) {
-	err = liveness.ErrNotFound
-	_ = c.listBlobReferences(ctx, nil, id, func(record blob.Record, _ bool) {
-		if record.Reference == reference && record.IsLive(time.Now()) {
-			expiresAt, err = record.ExpiresAt, nil
-		}
-	})
-	return expiresAt, err
-}
-
 // addSite stores a public manifest, and no reference of the site.
 func (g *edgeGroup) addSite(files map[string]testBlob) testSite {
 	manifest := site.Manifest{Files: map[string]site.File{}}
@@ -65,7 +54,7 @@ func (g *edgeGroup) addSiteReference(s testSite, b testBlob, expiresAt int64) {
 	g.editState(func() {
 		record := g.records[b.id]
 		record.Reference, record.ExpiresAt = blob.Reference{Owner: signedOwner, Name: site.GetReferenceName(s.id)}, expiresAt
-		g.otherRecords = append(g.otherRecords, record)
+		g.otherRecords = append(g.otherRecords, g.keys.SignRecord(record))
 	})
 }
 
@@ -145,52 +134,60 @@ func TestManifestGrantsNothing(t *testing.T) {
 	})
 }
 
-// leasedCopy is a fetch.Source that announces the stored record of a blob, and returns a lease on reference.
+// leasedCopy is a fetch.Source that announces the stored record of a blob, and returns a result that rests on reference.
+// It declines an audience that cannot use that.
 type leasedCopy struct {
-	cluster   *fakeCluster
-	reference *blob.Reference
+	cluster    *fakeCluster
+	reference  blob.Reference
+	leaseEpoch uint64
 }
 
-func (c leasedCopy) SelectAttempt(fetch.Request, time.Duration) fetch.Attempt { return c }
+func (c leasedCopy) SelectAttempt(request fetch.Request, _ time.Duration) fetch.Attempt {
+	if request.Audience.Scope != blob.ScopeAll {
+		return nil
+	}
+	return c
+}
 
 func (leasedCopy) GetName() string { return "copy" }
 
 func (c leasedCopy) Fetch(ctx context.Context, request fetch.Request, sink download.Sink) (cache.Result, error) {
 	checkTime := time.Now()
 	result, err := c.cluster.Fetch(ctx, request.Request, sink)
-	if result.IsPrivate {
-		result.Record.Reference = *c.reference
-		result.Record = c.cluster.keys.SignRecord(result.Record)
-	}
-	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: c.cluster.keys.Committee.Epoch}, err
+	result.Record.Reference, result.Record.Generation = c.reference, uint32(blob.KindPrivate)
+	result.Record = c.cluster.keys.SignRecord(result.Record)
+	return cache.Result{Result: result, CheckTime: checkTime, LeaseEpoch: c.leaseEpoch}, err
 }
 
 // Bug 6081: the record of a read comes from one node, which may have missed the deletion of the site's reference.
+// The nodes of this test deny that reference, so 200 shows that they were not asked.
 func TestOnlyALeaseOnTheReferenceOfASiteReplacesItsLookup(t *testing.T) {
 	for name, expectedStatus := range map[string]int{"no lease": 404, "lease on another reference": 404, "lease on the site's reference": 200} {
 		t.Run(name, func(t *testing.T) {
 			runEdgeGroup(t, 0, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
 				file := g.addPrivateBlob(100)
 				s := g.addSite(map[string]testBlob{"a": file})
-				record := g.records[file.id]
-				record.Reference = blob.Reference{Owner: signedOwner, Name: site.GetReferenceName(s.id)}
-				g.editState(func() { g.records[file.id] = g.keys.SignRecord(record) })
-				leased := record.Reference
-				if expectedStatus == http.StatusNotFound {
-					leased.Name = "another"
+				copies := leasedCopy{g.fakeCluster, blob.Reference{Owner: signedOwner, Name: site.GetReferenceName(s.id)}, g.keys.Committee.Epoch}
+				switch name {
+				case "no lease":
+					copies.leaseEpoch = 0
+				case "lease on another reference":
+					copies.reference.Name = "another"
 				}
-				if name != "no lease" {
-					g.gatewayConfig.Copies = leasedCopy{g.fakeCluster, &leased}
-				}
+				g.editState(func() {
+					record := g.records[file.id]
+					record.Reference = blob.Reference{Owner: signedOwner, Name: "another"}
+					g.records[file.id] = g.keys.SignRecord(record)
+				})
+				g.gatewayConfig.Copies = copies
 				g.stopEdge()
 				g.addGateway(getGatewayID(0))
-				g.gateways[0].gateway.config.FindReference = func(context.Context, blob.ID, blob.Reference) (int64, error) { return 0, liveness.ErrNotFound }
 				g.addIssuer()
 				g.startEdge()
 				time.Sleep(2 * time.Second)
-				ownerToken := signToken(t, signedtoken.Claims{Scope: scopeRead})
 				for _, h := range []*harness{g.edge, g.gateways[0]} {
-					require.Equal(t, http.StatusOK, h.sendGet(getSignedPath(ownerToken, file.path)).Code) // It caches the record.
+					// As a prewarm does, this caches a result for all references of the owner.
+					require.Equal(t, http.StatusOK, h.sendGet(file.path, "Authorization", "Bearer "+serviceSecret, ownerHeader, signedOwner).Code)
 					require.Equal(t, expectedStatus, h.sendGet(s.getSignedRoot(t)+"a").Code)
 				}
 			})
@@ -300,25 +297,19 @@ func TestTakedownEndsTheResponsesOfASite(t *testing.T) {
 
 // Bug 6084: each step of a read had a timeout of its own.
 func TestSiteReadIsRefusedWithinOneSecond(t *testing.T) {
-	for _, step := range []string{"manifest", "file", "reference", "file and reference"} {
+	for _, step := range []string{"manifest", "file"} {
 		for _, role := range []string{"edge", "gateway"} {
 			t.Run(step+" at "+role, func(t *testing.T) {
 				runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
 					h, file := map[string]*harness{"edge": g.edge, "gateway": g.gateways[0]}[role], g.addPrivateBlob(100)
 					s := g.addSite(map[string]testBlob{"a": file})
 					g.addSiteReference(s, file, blob.NoExpiry)
-					if strings.Contains(step, "reference") {
-						g.gateways[0].gateway.config.FindReference = func(ctx context.Context, _ blob.ID, _ blob.Reference) (int64, error) {
-							<-ctx.Done()
-							return 0, wire.ErrUndecided
-						}
-					}
 					g.editState(func() {
 						g.beforeFetch = func(ctx context.Context, request download.Request) error {
 							switch {
 							case request.ID == s.id && request.StripeCount == 0 && step != "manifest":
 								wait.Sleep(ctx, 300*time.Millisecond)
-							case request.ID == s.id && request.StripeCount > 0 && step == "manifest", request.ID == file.id && strings.Contains(step, "file"):
+							case request.ID == s.id && request.StripeCount > 0 && step == "manifest", request.ID == file.id && step == "file":
 								<-ctx.Done()
 							}
 							return ctx.Err()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -57,21 +58,15 @@ func (g *Gateway) serveTicket(ctx context.Context, call *rpc.Call) error {
 		return errUnlistedWriterKey
 	}
 	w := &responseWriter{clientContext: ctx}
-	presented := credentials{secret: string(request.Token), isInPath: true, gracePeriod: g.getGracePeriod(request.ID, request.Token, request.Ticket)}
-	siteReference, err := g.authorizeEdgeRead(w, presented, request.ID)
-	if err == nil && w.caller.signed == nil {
-		err = errUnauthorized
-	}
-	if err == nil && request.ExcludesS3 {
-		err = g.findReferenceOutsideS3(ctx, request.ID, w.caller.Owner)
+	presented := credentials{secret: string(request.Token), gracePeriod: g.getGracePeriod(request.ID, request.Token, request.Ticket)}
+	if err := g.authorizeEdgeRead(w, presented, request.ID); err != nil || w.caller.signed == nil {
+		return cmp.Or(err, error(errUnauthorized))
 	}
 	var reply wire.TicketReply
-	if siteReference != nil {
-		reply.SiteReference = wire.ReadDecision{ExpiresAt: siteReference.ExpiresAt, Age: wait.GetAge(siteReference.CheckTime)}
-	}
-	if err == nil {
+	if result, checkTime, err := g.decideRead(ctx, w, request.ID); err == nil {
 		reply.Ticket = append(binary.BigEndian.AppendUint32(nil, keyID), ed25519.Sign(g.config.WriterKey, getTicketMessage(request.ID, request.Token))...)
-	} else if !errors.Is(err, liveness.ErrNotFound) && !errors.Is(err, errForeignBlob) {
+		reply.SiteReference = wire.ReadDecision{ExpiresAt: result.ExpiresAt, Age: wait.GetAge(checkTime)}
+	} else if !errors.Is(err, liveness.ErrNotFound) {
 		return err
 	}
 	return call.Send(codec.Marshal(reply))

@@ -150,7 +150,7 @@ func (s *service) readVoteUnlessInDoubt(request *wire.LookupRequest, vote *wire.
 	switch err := s.readVote(request, vote); {
 	case err != nil:
 		return err
-	case request.Audience != nil && vote.GetVisibleRecord(*request.Audience) == nil:
+	case request.Audience != nil && vote.GetVisibleRecord(request.GetAudience()) == nil:
 		commits = s.findRevivingCommits(request.ID, *request.Audience, commits)
 	case request.Audience == nil && request.NeedsLiveRecord && !vote.IsLive:
 		commits = slices.DeleteFunc(s.findRevivingCommits(request.ID, request.Reference.Owner, commits), func(commit *inDoubtCommit) bool {

@@ -40,7 +40,7 @@ func TestNodeThatStallsInALockGrantsNoneAfterAnsweringAbsent(t *testing.T) {
 		locking.Wait()
 		require.NoError(t, err)
 		require.False(t, readVote.Authoritative.IsEmpty())
-		require.Nil(t, readVote.GetVisibleRecord(""))
+		require.Nil(t, readVote.GetVisibleRecord(blob.Audience{}))
 		require.NoError(t, lockError)
 		require.True(t, lockVote.HasPreconditionEnded)
 	})

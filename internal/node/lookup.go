@@ -30,7 +30,7 @@ func (s *service) handleLookup(_ context.Context, call *rpc.Call, request *wire.
 		return err
 	}
 	// A 404 may need the vote of a new owner, whose acceptance waits for the heartbeats of the owners and voters.
-	if request.Audience != nil && vote.GetVisibleRecord(*request.Audience) == nil {
+	if request.Audience != nil && vote.GetVisibleRecord(request.GetAudience()) == nil {
 		s.config.Agent.ExpeditePoll(epoch)
 	}
 	return sendReply(call, vote)
@@ -161,12 +161,17 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	}
 	vote.VisibilityVersion = s.store.GetVisibilityVersion(request.ID, *request.Audience)
 	entry, visible, err := s.findVisibleRecord(undecided, request.ID, *request.Audience)
-	if s.isVisibilityUndecided(undecided, visible, *request.Audience) {
+	// While the owner can read the blob, a late write revives nothing, so its intent concerns no scope.
+	isAbsentToOwner := visible == nil
+	if err == nil && visible != nil && !request.GetAudience().CanRead(visible) {
+		entry, visible, err = s.store.FindScopedRecord(request.ID, request.GetAudience(), vote.VisibilityVersion, now)
+	}
+	if s.isVisibilityUndecided(undecided, visible, request.GetAudience()) {
 		return fmt.Errorf("blob %s has an undecided record of a retired writer key", request.ID)
 	}
 	vote.Visible, vote.Digest = omitIfEqual(visible, state.Record), wire.RecordDigest(entry.GetDigest())
 	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held
-	if err == nil && (visible == nil || vote.IsAbandoned) {
+	if err == nil && (isAbsentToOwner || vote.IsAbandoned) {
 		vote.OpenIntent, err = s.findOpenIntent(undecided, entry, *request.Audience, now)
 	}
 	return err

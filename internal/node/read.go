@@ -89,10 +89,11 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 		if request.WithRecord || visible == nil {
 			status.Record = entry.Record
 		}
-	case s.isVisibilityUndecided(undecided, visible, request.Audience):
+	case s.isVisibilityUndecided(undecided, visible, blob.Audience{Owner: request.Audience}):
 		status.State = wire.StateUnknown
 	case visible != nil && isSynced:
 		status.State, status.LiveUntil = wire.GetLiveState(visible, s.config.Agent.GetCommittee().GetFormat()), visible.ExpiresAt
+		status.IsUnretained = status.State == wire.StatePrivateS3 && !visible.Reference.IsRetained()
 		if request.WithRecord {
 			status.Record = visible
 		}

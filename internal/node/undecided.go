@@ -12,9 +12,9 @@ import (
 
 // isVisibilityUndecided reports whether merging one of undecided could change whether audience may read its blob.
 // visible is the record of the index that allows the read, or nil.
-func (s *service) isVisibilityUndecided(undecided []store.UndecidedRecord, visible *blob.Record, audience string) bool {
+func (s *service) isVisibilityUndecided(undecided []store.UndecidedRecord, visible *blob.Record, audience blob.Audience) bool {
 	return slices.ContainsFunc(undecided, func(other store.UndecidedRecord) bool {
-		if other.Record.IsLive(s.config.Now()) && other.Record.IsVisibleTo(audience) {
+		if other.Record.IsLive(s.config.Now()) && audience.CanRead(&other.Record) {
 			return visible == nil
 		}
 		return visible != nil && other.Record.Includes(*visible)
@@ -22,9 +22,9 @@ func (s *service) isVisibilityUndecided(undecided []store.UndecidedRecord, visib
 }
 
 // findVisibleRecord is store.Store.FindVisibleRecord, but prefers the records that none of undecided would revoke.
-func (s *service) findVisibleRecord(undecided []store.UndecidedRecord, id blob.ID, audience string) (store.Entry, *blob.Record, error) {
-	now := s.config.Now()
-	entry, visible, err := s.store.FindVisibleRecord(id, audience, now)
+func (s *service) findVisibleRecord(undecided []store.UndecidedRecord, id blob.ID, owner string) (store.Entry, *blob.Record, error) {
+	now, audience := s.config.Now(), blob.Audience{Owner: owner}
+	entry, visible, err := s.store.FindVisibleRecord(id, owner, now)
 	if err != nil || visible == nil || !s.isVisibilityUndecided(undecided, visible, audience) {
 		return entry, visible, err
 	}
@@ -34,7 +34,7 @@ func (s *service) findVisibleRecord(undecided []store.UndecidedRecord, id blob.I
 		if record.IsPrivate() {
 			latest = &private
 		}
-		if record.IsLive(now) && record.IsVisibleTo(audience) && !s.isVisibilityUndecided(undecided, &record, audience) &&
+		if record.IsLive(now) && audience.CanRead(&record) && !s.isVisibilityUndecided(undecided, &record, audience) &&
 			(*latest == nil || record.ExpiresAt > (*latest).ExpiresAt) {
 			*latest = &record
 		}

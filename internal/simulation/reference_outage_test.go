@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -9,9 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/gateway/fetch"
-	"github.com/vanterra/gimbal/internal/gateway/liveness"
-	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/gateway/download"
+	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -29,30 +27,27 @@ func TestReferenceLookupWithoutFreshShards(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(t *testing.T, s script) {
-				b := s.storeBlob(test.ttl)
+				b, put := s.newBlob(3000), newPrivateOperation(history.Put, alice+"/site/1")
+				put.TTL = test.ttl
+				s.requireSuccess(b, put, newPrivateOperation(history.Put, alice+"/other"))
 				s.advanceTime(time.Second)
 				isBetweenNodes := func(m message) bool { return m.isFrom("ABCD") }
 				if test.tombstoneNodes != "" {
 					s.refuseMessages(func(m message) bool {
 						return isBetweenNodes(m) || m.method == wire.MethodCommit && !m.isTo(test.tombstoneNodes)
 					})
-					require.Equal(t, http.StatusServiceUnavailable, s.writer.deleteBlob(b))
+					require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newOperation(history.Delete, alice+"/site/1")))
 					s.writer.stop()
 				}
 				s.refuseMessages(func(m message) bool { return isBetweenNodes(m) || !m.isTo(test.reachedNodes) })
 				s.advanceTime(2 * wire.FreshnessWindow)
 
-				p := s.reader.process.Load()
-				client := wire.NewClient(p.endpoint, p.agent)
-				defer client.Close()
-				ctx, cancel := context.WithTimeout(t.Context(), fetch.FirstByteTimeout)
-				defer cancel()
-				expiresAt, err := liveness.LookUpReference(ctx, client, b.id, blob.Reference{Owner: membership.InitialTokenName})
+				result, err := s.fetchForAudience(b, blob.Audience{Owner: alice, Scope: blob.ScopeReference, ReferenceName: "site/1"})
 				if test.isLive {
 					require.NoError(t, err)
-					require.EqualValues(t, blob.NoExpiry, expiresAt)
+					require.EqualValues(t, blob.NoExpiry, result.ExpiresAt)
 				} else {
-					require.ErrorIs(t, err, wire.ErrUndecided)
+					require.ErrorIs(t, err, download.ErrUnavailable)
 				}
 			})
 		})

@@ -50,12 +50,9 @@ type Manifest struct {
 }
 
 // GetReferenceName returns the name of the references by which the site id holds its blobs.
-func GetReferenceName(id blob.ID) string { return referencePrefix + id.String() }
-
-// IsReferenceName compares name with GetReferenceName(id), without an allocation.
-func IsReferenceName(name string, id blob.ID) bool {
-	var buffer [len(referencePrefix) + 2*len(id)]byte
-	return name == string(hex.AppendEncode(append(buffer[:0], referencePrefix...), id[:]))
+func GetReferenceName(id blob.ID) string {
+	var buffer [len(referencePrefix) + 2*len(id)]byte // Each read of a site's file needs the name, so it allocates once.
+	return string(hex.AppendEncode(append(buffer[:0], referencePrefix...), id[:]))
 }
 
 // FindFile returns the file for the decoded path of a URL, relative to the site's root.

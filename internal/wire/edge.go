@@ -62,8 +62,8 @@ type EdgeSyncReply struct {
 // any point.
 type EdgeReadRequest struct {
 	FillRequest
-	// Token is the reader's, which must allow reading the blob as Audience. The public has neither. Ticket, from a
-	// TicketReply, extends a signed token that has expired.
+	// Token is the reader's, which must allow reading the blob as the owner Audience, and gives the scope. The public has
+	// neither. Ticket, from a TicketReply, extends a signed token that has expired.
 	Token    []byte `cbor:"10,keyasint,omitempty"`
 	Audience string `cbor:"11,keyasint,omitempty"`
 	Ticket   []byte `cbor:"70,keyasint,omitempty"`
@@ -86,17 +86,17 @@ const TicketGracePeriod = time.Minute
 type TicketRequest struct {
 	ID    blob.ID `cbor:"1,keyasint"`
 	Token []byte  `cbor:"2,keyasint"`
-	// ExcludesS3 requires a live reference for the token's owner, other than a private one of S3.
+	// ExcludesS3 makes a gateway of d74b435e check blob.ScopeOutsideS3. Later ones always check the token's scope.
 	ExcludesS3 bool `cbor:"3,keyasint,omitempty"`
 	// Ticket, from an earlier reply, extends Token as in an EdgeReadRequest.
 	Ticket []byte `cbor:"145,keyasint,omitempty"`
 }
 
-// TicketReply has no Ticket if ExcludesS3, or the token's limit to a blob or site, has left no reference.
+// TicketReply has no Ticket if no live reference allows the token's audience to read the blob.
 type TicketReply struct {
 	// Ticket shows every gateway that the token was presented for the blob in time.
 	Ticket []byte `cbor:"1,keyasint,omitempty"`
-	// SiteReference has the ExpiresAt and the Age of the reference by which the token's site holds the blob, if it needs one.
+	// SiteReference has the ExpiresAt and the Age of that check. Only a read in which one side is of d74b435e needs them.
 	SiteReference ReadDecision `cbor:"145,keyasint,omitzero"`
 }
 

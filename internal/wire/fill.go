@@ -55,4 +55,6 @@ type ReadDecision struct {
 	LeaseEpoch uint64 `cbor:"20,keyasint,omitempty"`
 	// Record is the one on which the decision rests, unless that is the FillPart.Record of the reply.
 	Record *blob.Record `cbor:"171,keyasint,omitempty"`
+	// Scope is that of the audience for which the sender has decided.
+	Scope blob.Scope `cbor:"172,keyasint,omitempty"`
 }

@@ -19,7 +19,7 @@ type ReadRequest struct {
 	// WithState asks for ReadStatus.State. The node then sends no slivers if all its references are deleted or
 	// expired, unless IsAllowed says that the gateway has already found the blob live.
 	WithState, IsAllowed bool
-	// Audience is the owner whose private references count.
+	// Audience is the owner whose private references count, in every scope; see ReadStatus.ExceedsScope.
 	Audience string
 }
 
@@ -75,11 +75,27 @@ type ReadStatus struct {
 	// FreshnessWindow.
 	IsFresh bool
 	State   State
+	// IsUnretained means that StatePrivateS3 rests on a reference that is not retained.
+	IsUnretained bool
 	// LiveUntil is the expiry behind a live State, in Unix milliseconds. Digest accompanies StateNone.
 	LiveUntil int64
 	Digest    RecordDigest
 	// Missing lists the requested shards for which no slivers follow.
 	Missing []int
+}
+
+// ExceedsScope reports whether State may rest on a private reference outside scope. It then says nothing of a read
+// in that scope, which only votes can decide.
+func (s *ReadStatus) ExceedsScope(scope blob.Scope) bool {
+	switch {
+	case s.State < StatePrivate || scope == blob.ScopeAll:
+		return false
+	case scope == blob.ScopeUnretained:
+		return s.State == StatePrivateS3 && !s.IsUnretained
+	case scope == blob.ScopeOutsideS3:
+		return s.State == StatePrivateS3
+	}
+	return true
 }
 
 // SliverHeader precedes one primary sliver, which is the part's payload.

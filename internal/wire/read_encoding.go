@@ -24,12 +24,13 @@ const (
 	flagHasAudience
 )
 
-// The flags of a ReadStatus. The State takes the three bits above them.
+// The flags of a ReadStatus. The State takes the three bits above the first two.
 const (
 	flagIsFresh = 1 << iota
 	flagHasRecord
-	stateShift = iota
-	stateMask  = 7
+	stateShift       = iota
+	stateMask        = 7
+	flagIsUnretained = (stateMask + 1) << stateShift
 )
 
 func getFlag(isSet bool, flag byte) byte {
@@ -84,7 +85,8 @@ func (r *ReadRequest) DecodeFixed(data []byte) error {
 // EncodeFixed is the encoding that codec.Marshal uses.
 func (s ReadStatus) EncodeFixed() []byte {
 	data := binary.BigEndian.AppendUint64(make([]byte, 0, readStatusPrefixSize+len(s.Digest)), s.Epoch)
-	data = append(data, getFlag(s.IsFresh, flagIsFresh)|getFlag(s.Record != nil, flagHasRecord)|byte(s.State)<<stateShift)
+	data = append(data, getFlag(s.IsFresh, flagIsFresh)|getFlag(s.Record != nil, flagHasRecord)|byte(s.State)<<stateShift|
+		getFlag(s.IsUnretained, flagIsUnretained))
 	if s.State.IsLive() {
 		data = binary.BigEndian.AppendUint64(data, uint64(s.LiveUntil))
 	} else if s.State == StateNone {
@@ -107,7 +109,7 @@ func (s *ReadStatus) DecodeFixed(data []byte) (err error) {
 	flags, rest := data[8], data[readStatusPrefixSize:]
 	*s = ReadStatus{
 		Stamp:   Stamp{Epoch: binary.BigEndian.Uint64(data)},
-		IsFresh: flags&flagIsFresh != 0, State: State(flags >> stateShift & stateMask),
+		IsFresh: flags&flagIsFresh != 0, State: State(flags >> stateShift & stateMask), IsUnretained: flags&flagIsUnretained != 0,
 	}
 	switch {
 	case s.State <= StateUnknown:

@@ -30,6 +30,7 @@ func FuzzReadHeaders(f *testing.F) {
 	checkRoundTrip(f, ReadRequest{WithState: true, IsAllowed: true, Audience: "studio", Masks: request.Masks})
 	checkRoundTrip(f, ReadStatus{State: StateNone, Digest: RecordDigest{1, 15: 2}, Missing: []int{3}})
 	checkRoundTrip(f, ReadStatus{State: StatePrivate, LiveUntil: 7, Record: &blob.Record{Reference: blob.Reference{Owner: "a"}}})
+	checkRoundTrip(f, ReadStatus{State: StatePrivateS3, IsUnretained: true, LiveUntil: 7})
 	f.Add(codec.Marshal(request))
 	f.Add(codec.Marshal(status))
 	f.Add(codec.Marshal(status)[:20])

@@ -135,7 +135,7 @@ func (t *Tally) IsLive() bool { return t.Live.Count() >= t.Committee.Params.GetQ
 func (t *Tally) isDeniedToAudience() bool {
 	count := 0
 	for _, ballot := range t.Ballots {
-		if audience := t.request.Audience; audience != nil && ballot.GetVisibleRecord(*audience) == nil {
+		if t.request.Audience != nil && ballot.GetVisibleRecord(t.request.GetAudience()) == nil {
 			count += ballot.Authoritative.Count()
 		}
 	}
@@ -205,7 +205,7 @@ func selectHighestRecords(highest, highestLive, added *blob.Record) (_, _ *blob.
 func (t *Tally) addVote(owned committee.ShardSet, vote Vote, requestedAt int) {
 	isAbandoned, isVisible := vote.IsAbandoned, false
 	if isAbandoned {
-		isVisible = t.request.Audience != nil && vote.GetVisibleRecord(*t.request.Audience) != nil
+		isVisible = t.request.Audience != nil && vote.GetVisibleRecord(t.request.GetAudience()) != nil
 		vote.IsAbandoned = false
 		t.addVote(owned.Intersect(vote.Held), vote, requestedAt)
 		vote.IsLive, vote.Visible, owned = false, nil, owned.Subtract(vote.Held)

@@ -15,6 +15,9 @@ type LookupRequest struct {
 	Reference   blob.Reference `cbor:"3,keyasint,omitempty"`
 	// Audience, if set, also asks for Vote.Visible. It is an owner, or empty for the public.
 	Audience *string `cbor:"4,keyasint,omitempty"`
+	// Scope and ScopeName narrow Audience; see GetAudience. A node of d74b435e ignores them.
+	Scope     blob.Scope `cbor:"171,keyasint,omitempty"`
+	ScopeName string     `cbor:"172,keyasint,omitempty"`
 	// IsPending makes the node keep its pairs of the blob for a commit of Reference that may follow.
 	IsPending bool `cbor:"5,keyasint,omitempty"`
 	// NeedsLiveRecord limits IsPending to a node that has a live record of Reference, or one that Audience can read.
@@ -33,6 +36,11 @@ type LookupRequest struct {
 	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
 	// IsUnsigned replaces a withdrawal before format 3: no record was signed under ReleasedLockID.
 	IsUnsigned bool `cbor:"22,keyasint,omitempty"`
+}
+
+// GetAudience requires Audience.
+func (r *LookupRequest) GetAudience() blob.Audience {
+	return blob.Audience{Owner: *r.Audience, Scope: r.Scope, ReferenceName: r.ScopeName}
 }
 
 // CommitLockTimeout is the longest time for which a node keeps a CommitLock.
@@ -91,13 +99,12 @@ func (v *Vote) hasSameRecords(earlier *Vote) bool {
 }
 
 // GetVisibleRecord returns the unverified record under which the vote lets audience read the blob, or nil.
-func (v *Vote) GetVisibleRecord(audience string) *blob.Record {
-	record := v.Visible
-	if record == nil && v.IsLive {
-		record = v.Record
+func (v *Vote) GetVisibleRecord(audience blob.Audience) *blob.Record {
+	switch {
+	case v.Visible != nil && audience.CanRead(v.Visible):
+		return v.Visible
+	case v.IsLive && v.Record != nil && audience.CanRead(v.Record):
+		return v.Record
 	}
-	if record == nil || !record.IsVisibleTo(audience) {
-		return nil
-	}
-	return record
+	return nil
 }

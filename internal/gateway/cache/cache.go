@@ -32,10 +32,16 @@ type Result struct {
 	LeaseEpoch uint64
 }
 
+// HasLeaseFor reports whether r allows audience to read, for whichever audience it was decided. A lease confirms the very
+// record. Without one, the reference in Record is one node's statement, and may be deleted.
+func (r *Result) HasLeaseFor(audience blob.Audience) bool {
+	return r.LeaseEpoch != 0 && r.IsPrivate == r.Record.IsPrivate() && audience.CanRead(&r.Record)
+}
+
 type key struct {
 	id       blob.ID
-	index    int    // of the stripe, or resultIndex
-	audience string // of a private result
+	index    int           // of the stripe, or resultIndex
+	audience blob.Audience // of a private result
 }
 
 // Entry is one stripe or one result. Its exported fields are immutable, and valid while the caller holds a reference.
@@ -99,8 +105,8 @@ func (c *Cache) getShard(id blob.ID) *shard { return &c.shards[id[len(id)-1]] }
 // GetStripe returns a reference to a stripe, or nil.
 func (c *Cache) GetStripe(id blob.ID, index int) *Entry { return c.getEntry(key{id: id, index: index}) }
 
-// GetResult returns the private result of audience or, for the audience "", the public result. It may return nil.
-func (c *Cache) GetResult(id blob.ID, audience string) *Result {
+// GetResult returns the private result of audience or, for the zero audience, the public result. It may return nil.
+func (c *Cache) GetResult(id blob.ID, audience blob.Audience) *Result {
 	entry := c.getEntry(key{id, resultIndex, audience})
 	if entry == nil {
 		return nil
@@ -128,9 +134,9 @@ func (c *Cache) AddStripe(id blob.ID, index int, data []byte, proof *blob.RangeP
 }
 
 // AddResult stores the result that audience obtained, and returns a reference to it.
-func (c *Cache) AddResult(audience string, result Result, origin Origin) *Entry {
+func (c *Cache) AddResult(audience blob.Audience, result Result, origin Origin) *Entry {
 	if !result.IsPrivate {
-		audience = ""
+		audience = blob.Audience{}
 	}
 	return c.addEntry(&Entry{Result: &result, key: key{result.Record.ID, resultIndex, audience}}, origin)
 }
@@ -144,9 +150,9 @@ func (c *Cache) addEntry(entry *Entry, origin Origin) *Entry {
 }
 
 // RemoveResults forgets the public result of id, and the private one of audience.
-func (c *Cache) RemoveResults(id blob.ID, audience string) {
-	for _, name := range []string{"", audience} {
-		if previous := c.replaceEntry(key{id, resultIndex, name}, nil); previous != nil {
+func (c *Cache) RemoveResults(id blob.ID, audience blob.Audience) {
+	for _, removed := range []blob.Audience{{}, audience} {
+		if previous := c.replaceEntry(key{id, resultIndex, removed}, nil); previous != nil {
 			c.getPolicy(previous.key).insertEntry(nil, previous, Origin{})
 		}
 	}

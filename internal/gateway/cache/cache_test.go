@@ -103,15 +103,15 @@ func TestHeldStripeIsFoundWithoutCapacity(t *testing.T) {
 
 func TestPrivateResultIsFoundOnlyByItsAudience(t *testing.T) {
 	c := New(1<<20, new(atomic.Int64))
-	c.AddResult("a", Result{Result: liveness.Result{IsPrivate: true}}, Origin{}).Release()
-	require.NotNil(t, c.GetResult(blob.ID{}, "a"))
-	require.Nil(t, c.GetResult(blob.ID{}, "b"))
-	require.Nil(t, c.GetResult(blob.ID{}, ""))
-	c.AddResult("a", Result{}, Origin{}).Release()
-	require.False(t, c.GetResult(blob.ID{}, "").IsPrivate)
-	c.RemoveResults(blob.ID{}, "b")
-	require.Nil(t, c.GetResult(blob.ID{}, ""))
-	require.NotNil(t, c.GetResult(blob.ID{}, "a"))
+	c.AddResult(blob.Audience{Owner: "a"}, Result{Result: liveness.Result{IsPrivate: true}}, Origin{}).Release()
+	require.NotNil(t, c.GetResult(blob.ID{}, blob.Audience{Owner: "a"}))
+	require.Nil(t, c.GetResult(blob.ID{}, blob.Audience{Owner: "b"}))
+	require.Nil(t, c.GetResult(blob.ID{}, blob.Audience{}))
+	c.AddResult(blob.Audience{Owner: "a"}, Result{}, Origin{}).Release()
+	require.False(t, c.GetResult(blob.ID{}, blob.Audience{}).IsPrivate)
+	c.RemoveResults(blob.ID{}, blob.Audience{Owner: "b"})
+	require.Nil(t, c.GetResult(blob.ID{}, blob.Audience{}))
+	require.NotNil(t, c.GetResult(blob.ID{}, blob.Audience{Owner: "a"}))
 }
 
 func TestConcurrentUseKeepsContentAndAccounts(t *testing.T) {

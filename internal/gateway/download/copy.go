@@ -196,7 +196,7 @@ func (d *Downloader) ReadCopy(ctx context.Context, holder CopyHolder, request Re
 		Method: wire.MethodReadCopy, Class: request.Class, Priority: request.StartTime.Add(holder.yieldTime).UnixNano(),
 		Header: codec.Marshal(wire.CopyRequest{MaxSize: uint32(holder.maxSize), ReadRequest: wire.ReadRequest{
 			ID: request.ID, FirstStripe: request.FirstStripe, StripeCount: request.StripeCount,
-			Audience: request.Audience,
+			Audience: request.Audience.Owner,
 		}}),
 	}, c)
 	isLate := false

@@ -45,9 +45,8 @@ type Config struct {
 
 // Request names the stripes to fetch.
 type Request struct {
-	ID blob.ID
-	// Audience is the owner of the reader's token, or empty for the public.
-	Audience    string
+	ID          blob.ID
+	Audience    blob.Audience
 	FirstStripe int
 	// StripeCount is at most wire.MaxReadStripes. Stripes past the end of the blob are ignored.
 	StripeCount int

@@ -151,6 +151,9 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 	if _, isAllowed := f.check.GetResult(); isAllowed && f.incomplete == 0 {
 		return true, nil
 	}
+	if f.check.NeedsLookup(false, false) { // Further statuses would not decide.
+		f.startLookup()
+	}
 	isExhausted := !f.sendStatusRequests()
 	if isExhausted && f.check.IsDenied() && f.layout.ShardCount-f.failedShards.Count() < f.layout.GetQuorum() {
 		// A lookup would poll in vain until the deadline.
@@ -162,7 +165,7 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 	if f.check.NeedsLookup(isExhausted, slices.ContainsFunc(f.requests, (*request).isOverdue)) {
 		f.startLookup()
 	}
-	if !f.hasLayout && !f.isVoting && (f.check.IsLookupRunning() || f.check.IsDenied()) {
+	if !f.hasLayout && !f.isVoting && (f.check.IsLookupRunning() && !f.check.HasWiderClaim() || f.check.IsDenied()) {
 		f.isVoting = true
 		f.sink.OnLookup()
 	}

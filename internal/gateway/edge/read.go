@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
 	"github.com/vanterra/gimbal/internal/gateway/download"
@@ -83,6 +84,7 @@ type readEvent struct {
 type attempt struct {
 	*call
 	decoder         fetch.FillDecoder
+	decidedScope    blob.Scope
 	nodeWait        time.Duration
 	progressTime    time.Time
 	fault           hedgeCause // "" until it has one
@@ -141,9 +143,12 @@ func (r *read) waitForEnd(ctx context.Context, isInline bool) (cache.Result, err
 		case <-r.signal:
 		}
 		for len(r.events) > 0 {
-			if winner, err := r.acceptEvent(<-r.events); winner != nil || err != nil {
+			switch winner, err := r.acceptEvent(<-r.events); {
+			case winner != nil && winner.decoder.Result.IsPrivate && winner.decidedScope != r.request.Audience.Scope:
+				return r.finishUnscopedRead(ctx, winner, isInline)
+			case winner != nil || err != nil:
 				return r.finishRead(winner, err)
-			} else if r.openCount == 0 {
+			case r.openCount == 0:
 				return r.finishRead(nil, r.err)
 			}
 		}
@@ -206,7 +211,7 @@ func (r *read) startAttempt(m *member) {
 		},
 		Client: r.request.Client, IsStarted: r.request.IsStarted, RequestID: r.request.Requester.RequestID,
 	}
-	if header.Audience = remaining.Audience; header.Audience != "" {
+	if header.Audience = remaining.Audience.Owner; header.Audience != "" {
 		header.Token, header.Ticket = []byte(r.request.Requester.Token), getTicket(r.request.Requester)
 	}
 	if changeAge := max(time.Since(r.request.ChangeTime), 1); remaining.StripeCount == 0 {
@@ -364,7 +369,8 @@ func (r *read) acceptPart(a *attempt, received *readEvent) (cause hedgeCause, er
 		if a.fault == causeStalled {
 			a.fault = ""
 		}
-		a.nodeWait, err = header.Wait, a.decoder.AcceptDecision(header.Decision, r.config.Agent.GetCommittee(), a.sendTime, a.epoch)
+		a.nodeWait, a.decidedScope = header.Wait, header.Decision.Scope
+		err = a.decoder.AcceptDecision(header.Decision, r.config.Agent.GetCommittee(), a.sendTime, a.epoch)
 	default:
 		if err = a.decoder.AcceptStripe(header.Proof, &received.part); err == nil {
 			r.nextStripe = max(r.nextStripe, a.decoder.Request.FirstStripe+a.decoder.ReceivedCount)

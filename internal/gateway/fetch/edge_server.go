@@ -30,14 +30,14 @@ var ErrBlocked = errors.New("the blob is blocked")
 // GetFetchDelay returns wire.GatewayStatus.FetchDelay.
 func (s *Fetcher) GetFetchDelay() time.Duration { return max(s.nodeTime.GetMean()-idleFetchTime, 0) }
 
-// ServeEdgeRead sends the parts that answer request, whose audience the caller has authenticated. No stripe precedes
+// ServeEdgeRead sends the parts that answer request, for the audience that the caller has authenticated. No stripe precedes
 // the decision, so an edge gets only what that audience may read. The errors are those of Reader.Open.
 func (s *Fetcher) ServeEdgeRead(
-	ctx context.Context, call *rpc.Call, request wire.EdgeReadRequest, params blob.Params,
+	ctx context.Context, call *rpc.Call, request wire.EdgeReadRequest, audience blob.Audience, params blob.Params,
 ) (trace Trace, err error) {
 	arrivalTime := time.Now()
 	r := s.NewReader(ctx, ReadRequest{
-		ID: request.ID, Params: params, Audience: request.Audience, Client: request.Client, ArrivalTime: arrivalTime,
+		ID: request.ID, Params: params, Audience: audience, Client: request.Client, ArrivalTime: arrivalTime,
 	})
 	defer r.Close()
 	r.isForPeer, r.isForEdge, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream

@@ -105,7 +105,7 @@ func (r *Reader) sendFill(call *rpc.Call, run stripeRun) error {
 // buildDecision encodes the final result, for a reply that has sentRecord.
 func (r *Reader) buildDecision(sentRecord *blob.Record) *wire.ReadDecision {
 	decision := &wire.ReadDecision{
-		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: r.result.LeaseEpoch,
+		ExpiresAt: r.result.ExpiresAt, IsPrivate: r.result.IsPrivate, LeaseEpoch: r.result.LeaseEpoch, Scope: r.request.Audience.Scope,
 		Age: max(wait.GetAge(r.result.CheckTime)-time.Since(r.request.ArrivalTime), 0),
 	}
 	if r.result.Record != *sentRecord {

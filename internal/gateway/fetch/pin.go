@@ -11,10 +11,10 @@ import (
 // SetPinFilter calls cache.Cache.SetPinFilter.
 func (s *Fetcher) SetPinFilter(isPinned cache.PinFilter) { s.cache.SetPinFilter(isPinned) }
 
-// LoadRange brings a part of a blob into the cache, as a stream of audience that asks no other gateway.
-func (s *Fetcher) LoadRange(ctx context.Context, id blob.ID, params blob.Params, audience string, part Range) error {
+// LoadRange brings a part of a blob into the cache, as a stream of owner that asks no other gateway.
+func (s *Fetcher) LoadRange(ctx context.Context, id blob.ID, params blob.Params, owner string, part Range) error {
 	r := s.NewReader(ctx, ReadRequest{
-		ID: id, Params: params, Audience: audience, ArrivalTime: time.Now(), Expected: part, PrefersStream: true, IsRouted: true,
+		ID: id, Params: params, Audience: blob.Audience{Owner: owner}, ArrivalTime: time.Now(), Expected: part, PrefersStream: true, IsRouted: true,
 		GetRanges: func(size int64) []Range {
 			part.Length = max(min(part.Length, size-part.Offset), 0)
 			return []Range{part}

@@ -44,8 +44,8 @@ type Requester struct {
 type ReadRequest struct {
 	ID     blob.ID
 	Params blob.Params
-	// Audience is the owner of the reader's token, or empty for the public.
-	Audience    string
+	// Audience is the class of references that the reader may use. Every result of the read holds for it.
+	Audience    blob.Audience
 	Requester   Requester
 	Client      netip.Addr
 	ArrivalTime time.Time
@@ -168,6 +168,9 @@ func (r *Reader) Open() (liveness.Result, error) {
 // IsPrivate reports whether only the read's audience may receive the current stripe.
 func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
 
+// GetCheckTime returns when the check of the current result began, or when the revocations last confirmed its lease.
+func (r *Reader) GetCheckTime() time.Time { return time.Now().Add(-r.fetcher.getAge(&r.result)) }
+
 // repeatPreparation discards the state of prepareResponse, and repeats it until its outcome applies to the read.
 func (r *Reader) repeatPreparation() error {
 	for {
@@ -253,11 +256,13 @@ func (r *Reader) obtainRecord(expected stripeRun) error {
 	return nil
 }
 
-// findResult returns a cached result for the read's audience, or nil. It renews one that is valid but old.
+// findResult returns a cached result for the read's audience, or nil. It renews one that is valid but old. A prewarm has
+// left its result for all references of the owner.
 func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	s := r.fetcher
-	for _, audience := range slices.Compact([]string{"", r.request.Audience}) {
-		if found := s.cache.GetResult(r.request.ID, audience); found != nil {
+	own := r.request.Audience
+	for _, audience := range slices.Compact([]blob.Audience{{}, own, own.WidenScope()}) {
+		if found := s.cache.GetResult(r.request.ID, audience); found != nil && (!found.IsPrivate || audience == own || found.HasLeaseFor(own)) {
 			result = found
 			if age := s.getAge(result); s.isValidAtAge(result, age) && !result.CheckTime.Before(r.minCheckTime) {
 				if s.needsRevalidation(result, age) {

@@ -2,8 +2,8 @@
 //
 // A blob is live once f+1 fresh shards each hold a live reference that the audience may see, and one such record is
 // verified. It is absent once 2f+1 authoritative shards of one epoch had none at the same instant (invariant I5).
-// A Check applies both rules to the statuses that nodes send with their slivers. If those cannot decide, it runs a
-// lookup (lookup.go).
+// A Check applies both rules to the statuses that nodes send with their slivers, which are for all references of an
+// owner. If those cannot decide, it runs a lookup (lookup.go), whose votes are for the exact audience.
 package liveness
 
 import (
@@ -39,7 +39,7 @@ func (r Result) IsExpired(now time.Time) bool { return now.UnixMilli() >= r.Expi
 // Check is the evidence of one read. It is not safe for concurrent use.
 type Check struct {
 	id       blob.ID
-	audience string
+	audience blob.Audience
 	// deletions is nil unless the gateway has recently deleted a reference of the blob.
 	deletions *Deletions
 
@@ -64,19 +64,20 @@ type Check struct {
 	denying committee.ShardSet
 	// isDisputed means that only votes can say more: the claims, which name no reference, may rest on one in deletions.
 	isDisputed bool
+	// hasWiderClaim means the same for another cause: a claim may rest on a reference outside the scope of audience.
+	hasWiderClaim bool
 	// hasUnreadyOwner means that an owner has answered wire.StateUnknown. Only a lookup asks it again.
 	hasUnreadyOwner bool
 	lookup          *lookup // while one runs
 }
 
-// NewCheck starts the check of id for audience, which is a token's owner, or empty for the public. known is a
-// verified record from an earlier Result, or nil. deletions may be nil.
-func NewCheck(id blob.ID, audience string, known *blob.Record, deletions *Deletions) Check {
+// NewCheck starts the check of id for audience. known is a verified record from an earlier Result, or nil. deletions may be nil.
+func NewCheck(id blob.ID, audience blob.Audience, known *blob.Record, deletions *Deletions) Check {
 	check := Check{id: id, audience: audience}
 	if deletions.HasBlob(id) {
 		check.deletions = deletions
 	}
-	if known != nil && known.ID == id && known.IsVisibleTo(audience) {
+	if known != nil && known.ID == id && audience.CanRead(known) {
 		check.record = known
 	}
 	return check
@@ -84,7 +85,7 @@ func NewCheck(id blob.ID, audience string, known *blob.Record, deletions *Deleti
 
 // PrepareRequest sets the fields of request that the check needs.
 func (c *Check) PrepareRequest(request *wire.ReadRequest) {
-	request.WithState, request.IsAllowed, request.Audience = true, c.isAllowed, c.audience
+	request.WithState, request.IsAllowed, request.Audience = true, c.isAllowed, c.audience.Owner
 }
 
 // GetRecord returns a verified record of the blob, or nil. Its size and metadata hash never change afterwards. It
@@ -103,7 +104,12 @@ func (c *Check) GetResult() (result Result, isAllowed bool) { return c.result, c
 func (c *Check) IsAbsent(params blob.Params) bool { return c.mostAbsent.Count() >= params.GetQuorum() }
 
 // IsDenied reports whether some owner calls the blob absent, and no node calls it live.
-func (c *Check) IsDenied() bool { return !c.mostAbsent.IsEmpty() && c.live.IsEmpty() }
+func (c *Check) IsDenied() bool {
+	return !c.mostAbsent.IsEmpty() && c.live.IsEmpty() && !c.hasWiderClaim
+}
+
+// HasWiderClaim reports whether a node calls the blob live for the owner, so that votes must decide for the scope.
+func (c *Check) HasWiderClaim() bool { return c.hasWiderClaim }
 
 // MayBeOutdated reports whether the read is allowed, although an owner calls the blob absent. The claims of fresh
 // shards may precede a deletion.
@@ -132,7 +138,7 @@ type Status struct {
 
 // AddStatus counts the status for a request that was prepared under current. It returns an error if the record is forged.
 func (c *Check) AddStatus(current *committee.Committee, status Status) error {
-	if record := status.Record; record != nil && !record.IsVisibleTo(c.audience) {
+	if record := status.Record; record != nil && !record.IsVisibleTo(c.audience.Owner) {
 		return fmt.Errorf("record of blob %s has generation %d, which the audience cannot read", record.ID, record.Generation)
 	}
 	if isTrusted, err := c.addRecord(current, status); !isTrusted {
@@ -144,6 +150,8 @@ func (c *Check) AddStatus(current *committee.Committee, status Status) error {
 		c.addAbsence(current, status)
 	case status.State == wire.StateUnknown && !c.getOwnedShards(current, status.Sender).IsEmpty():
 		c.hasUnreadyOwner = true
+	case status.ExceedsScope(c.audience.Scope):
+		c.hasWiderClaim = true
 	case status.State.IsLive():
 		if c.allClaims.addClaim(stated); status.Epoch >= current.GetEraEpoch() {
 			c.liveInEra = c.liveInEra.Union(status.Shards)
@@ -177,7 +185,7 @@ func (c *Check) addRecord(current *committee.Committee, status Status) (isTruste
 	if record != nil && record.ID != c.id {
 		return false, fmt.Errorf("record names blob %s, expected %s", record.ID, c.id)
 	}
-	if record == nil || c.isAllowed || !record.IsVisibleTo(c.audience) ||
+	if record == nil || c.isAllowed || !c.audience.CanRead(record) ||
 		c.record != nil && compareRecords(record, c.record) >= 0 {
 		return true, nil
 	}
@@ -227,7 +235,7 @@ func (c *Check) IsLookupRunning() bool { return c.lookup != nil }
 // and isOverdue that one has not arrived in time.
 func (c *Check) NeedsLookup(isExhausted, isOverdue bool) bool {
 	mayNeedUnreadyOwner := isOverdue && c.hasUnreadyOwner && c.live.IsEmpty()
-	return !c.isAllowed && c.lookup == nil && (c.isDisputed || isExhausted || mayNeedUnreadyOwner)
+	return !c.isAllowed && c.lookup == nil && (c.isDisputed || c.hasWiderClaim || isExhausted || mayNeedUnreadyOwner)
 }
 
 // Lookup collects the owners' votes until ctx ends, with getTime as the gateway's clock. It may run on any goroutine.

@@ -15,7 +15,7 @@ import (
 var testParams = blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: 1 << 10}
 
 func runCheck(t *testing.T, cluster *committeetest.Cluster, audience string, statuses ...wire.ReadStatus) Check {
-	check := NewCheck(blob.ID{}, audience, nil, nil)
+	check := NewCheck(blob.ID{}, blob.Audience{Owner: audience}, nil, nil)
 	for shard, status := range statuses {
 		status.Epoch += cluster.Committee.Epoch
 		require.NoError(t, check.AddStatus(cluster.Committee, Status{
@@ -57,7 +57,7 @@ func TestReadNeedsFreshShardsThatSupportTheRecord(t *testing.T) {
 			require.Equal(t, *test.expected, result, name)
 		}
 	}
-	check := NewCheck(blob.ID{}, "b", private, nil)
+	check := NewCheck(blob.ID{}, blob.Audience{Owner: "b"}, private, nil)
 	require.Nil(t, check.GetRecord())
 	require.Error(t, check.AddStatus(cluster.Committee, Status{ReadStatus: new(newStatus(wire.StatePublic, 100, private))}))
 }

@@ -19,19 +19,19 @@ const (
 	objectionTimeout = 200 * time.Millisecond
 )
 
-// DecideVotes applies the package's two rules to the votes of a lookup of blob id for audience. The error is
+// DecideVotes applies the package's two rules to the votes of a lookup of blob id for owner. The error is
 // ErrNotFound, or wire.ErrUndecided if neither rule applies.
-func DecideVotes(tally *wire.Tally, id blob.ID, audience string) (Result, error) {
-	return decideVotes(tally, id, audience, nil)
+func DecideVotes(tally *wire.Tally, id blob.ID, owner string) (Result, error) {
+	return decideVotes(tally, id, blob.Audience{Owner: owner}, nil)
 }
 
 // decideVotes is DecideVotes without the votes for a record that deletions, which may be nil, replaces.
-func decideVotes(tally *wire.Tally, id blob.ID, audience string, deletions *Deletions) (Result, error) {
+func decideVotes(tally *wire.Tally, id blob.ID, audience blob.Audience, deletions *Deletions) (Result, error) {
 	var claims claimSet
 	var absent []*wire.Ballot
 	for _, ballot := range tally.Ballots {
 		switch record := ballot.GetVisibleRecord(audience); {
-		case record == nil && ballot.Visible != nil: // No honest node sends a record that the audience cannot read.
+		case record == nil && ballot.Visible != nil: // The node lies, or is of d74b435e and has ignored the scope.
 		case record == nil && ballot.OpenIntent != nil:
 		case record == nil:
 			absent = append(absent, ballot)
@@ -53,7 +53,7 @@ func decideVotes(tally *wire.Tally, id blob.ID, audience string, deletions *Dele
 
 // listVisibleRecords returns the distinct, unverified records under which votes call the blob live, the best first.
 // It omits those that deletions replaces.
-func listVisibleRecords(tally *wire.Tally, id blob.ID, audience string, deletions *Deletions) (records []*blob.Record) {
+func listVisibleRecords(tally *wire.Tally, id blob.ID, audience blob.Audience, deletions *Deletions) (records []*blob.Record) {
 	for _, ballot := range tally.Ballots {
 		record := ballot.GetVisibleRecord(audience)
 		if record != nil && record.ID == id && !deletions.isDeleted(record) &&
@@ -92,7 +92,7 @@ func provesAbsence(params blob.Params, ballots []*wire.Ballot) bool {
 // allows the read if no owner shows a record that ends it. So content that was never public never becomes so.
 type lookup struct {
 	id        blob.ID
-	audience  string
+	audience  blob.Audience
 	deletions *Deletions // may be nil
 	agent     *membership.Agent
 	// reported is the Check's own sets, which grow meanwhile. Only they have the sources, which do not vote.
@@ -114,10 +114,13 @@ func (l *lookup) run(ctx context.Context, client *wire.Client, getTime func() ti
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	for err = wire.ErrUndecided; err == wire.ErrUndecided; { //nolint:errorlint // A wrapped one ends the loop.
-		request, startTime := wire.LookupRequest{ID: l.id, Audience: &l.audience}, time.Now()
+		request := wire.LookupRequest{ID: l.id, Audience: &l.audience.Owner, Scope: l.audience.Scope, ScopeName: l.audience.ReferenceName}
 		if l.candidate != nil {
 			request.Reference = l.candidate.Reference
+		} else if l.audience.Scope != blob.ScopeAll { // The site's reference, or else the default one, is the likeliest in the scope.
+			request.Reference = blob.Reference{Owner: l.audience.Owner, Name: l.audience.ReferenceName}
 		}
+		startTime := time.Now()
 		_, lookupError := client.Lookup(ctx, request, func(tally *wire.Tally) bool {
 			if result, err = decideVotes(tally, l.id, l.audience, l.deletions); err != wire.ErrUndecided { //nolint:errorlint // It is not wrapped.
 				return true
@@ -202,7 +205,7 @@ func (l *lookup) updateCandidate(tally *wire.Tally, named blob.Reference, now ti
 		tally.AddRecord(l.candidate)
 	}
 	// The gateway's clock may be ahead, or unknown.
-	if highest := tally.GetShownRecord(); highest != nil && highest.IsVisibleTo(l.audience) && !l.deletions.isDeleted(highest) {
+	if highest := tally.GetShownRecord(); highest != nil && l.audience.CanRead(highest) && !l.deletions.isDeleted(highest) {
 		unexpired = unexpired.Union(l.reported.Load().allClaims.findUnexpired(highest.ExpiresAt))
 		if !highest.IsExpired(now) || unexpired.Count() >= tally.Committee.Params.GetDecodeThreshold() {
 			l.candidate = highest

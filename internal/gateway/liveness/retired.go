@@ -44,7 +44,7 @@ func (s descriptionSupport) findLargestSet() (largest committee.ShardSet) {
 }
 
 // isDescriptionSupported applies the rule to the votes of a lookup.
-func isDescriptionSupported(tally *wire.Tally, record *blob.Record, audience string) bool {
+func isDescriptionSupported(tally *wire.Tally, record *blob.Record, audience blob.Audience) bool {
 	if !tally.Committee.IsWriterKeyRetired(record.WriterKey) {
 		return true
 	}

@@ -214,10 +214,10 @@ func (a *attempt) acceptParts(request fetch.Request, parts []rpc.Part, sink down
 func (a *attempt) checkLease(request fetch.Request, sealed []byte, status wire.ReadStatus) (cache.Result, error) {
 	opened, err := a.key.Open(sealed)
 	record := opened.Record
-	if err != nil || record.ID != request.ID || !status.MatchesLease(opened, request.Audience) {
+	if err != nil || record.ID != request.ID || !status.MatchesLease(opened, request.Audience.Owner) {
 		return cache.Result{}, errOutdated
 	}
-	if record.IsExpired(a.source.config.Now()) {
+	if !request.Audience.CanRead(&record) || record.IsExpired(a.source.config.Now()) {
 		return cache.Result{}, errDeclined
 	}
 	// The cached result outlives the key. With a future epoch it would also outlive every revocation.
