@@ -35,7 +35,7 @@ type serveCommand struct {
 	backupFlags
 
 	Listen          string           `default:"127.0.0.1:8180" placeholder:"HOST:PORT" help:"Address of the S3 API (default: ${default})."`
-	Domains         []string         `name:"domain" env:"GIMBAL_S3_DOMAIN" placeholder:"NAME" help:"Host name of the S3 API, below which BUCKET.NAME addresses a bucket; repeatable (default: only path style)."`
+	Domains         []string         `name:"domain" env:"GIMBAL_S3_DOMAIN" placeholder:"NAME" help:"Host name of the S3 API, below which BUCKET.NAME addresses a bucket; repeatable (default: only IP addresses and names without a dot)."`
 	MetricsListen   string           `placeholder:"HOST:PORT" help:"Address for metrics, profiles and /readyz (default: 127.0.0.1 and the --listen port plus 1000)."`
 	CertificateFile string           `name:"tls-cert" and:"tls" placeholder:"FILE" help:"PEM certificate chain for HTTPS. It is reloaded when it changes."`
 	KeyFile         string           `name:"tls-key" and:"tls" placeholder:"FILE" help:"PEM key of --tls-cert."`

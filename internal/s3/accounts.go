@@ -27,6 +27,17 @@ const (
 	keyPollInterval = time.Second
 )
 
+// checkKeyToken refuses a token with fewer rights than an access key, whose requests use the service token.
+func checkKeyToken(token *client.TokenInfo) error {
+	switch {
+	case token.Issuer != "":
+		return fmt.Errorf(`the token is signed by the issuer %q, expected one from "gimbal token create": an access key cannot keep its limits`, token.Issuer)
+	case !token.CanDelete:
+		return fmt.Errorf("the token of owner %q lacks --allow-delete, which replacing an object needs", token.Owner)
+	}
+	return nil
+}
+
 // CreateKey adds an access key that acts for the owner of the token of gateway, until that is revoked.
 func CreateKey(ctx context.Context, keys *catalog.Catalog, gateway client.Config) (*catalog.Key, error) {
 	cluster, err := client.New(gateway)
@@ -38,8 +49,8 @@ func CreateKey(ctx context.Context, keys *catalog.Catalog, gateway client.Config
 	if err != nil {
 		return nil, err
 	}
-	if !token.CanDelete {
-		return nil, fmt.Errorf("the token of owner %q lacks --allow-delete, which replacing an object needs", token.Owner)
+	if err := checkKeyToken(token); err != nil {
+		return nil, err
 	}
 	key := catalog.Key{
 		AccessKey: "GK" + rand.Text()[:18], SecretKey: (rand.Text() + rand.Text())[:40],
@@ -124,11 +135,16 @@ func (a *accounts) getCheckedKey(ctx context.Context, accessKey string, minValid
 	if result, isValid := a.findCheckedKey(accessKey, minValidity); isValid {
 		return result
 	}
-	select {
-	case check := <-a.startKeyCheck(accessKey):
-		return check.Val.(checkedKey)
-	case <-ctx.Done():
-		return checkedKey{err: errClusterUnavailable}
+	for startTime := time.Now(); ; {
+		select {
+		case check := <-a.startKeyCheck(accessKey):
+			// A check that had run for keyCheckInterval before this call may have preceded the key's deletion.
+			if result := check.Val.(checkedKey); result.err != nil || result.expiresAt.After(startTime) {
+				return result
+			}
+		case <-ctx.Done():
+			return checkedKey{err: errClusterUnavailable}
+		}
 	}
 }
 
@@ -168,14 +184,17 @@ func (a *accounts) checkAccount(account auth.Account, isWrite bool) (err error) 
 	return err
 }
 
-// waitForRevocation reports whether the key of an authenticated account has stopped working before the end of ctx.
+// waitForRevocation reports whether the key of an authenticated account has stopped working before the end of ctx, or could not
+// be checked for maxUnconfirmedDuration.
 func (a *accounts) waitForRevocation(ctx context.Context, account auth.Account) bool {
-	for accessKey := a.getAccessKey(account); accessKey != "" && wait.Sleep(ctx, keyPollInterval); {
-		if _, err := a.getAccountForRead(accessKey, keyPollInterval); errors.Is(err, auth.ErrNoSuchUser) {
-			break
+	accessKey := a.getAccessKey(account)
+	return accessKey == "" || waitForDenial(ctx, keyPollInterval, func() (bool, error) {
+		_, err := a.getAccountForRead(accessKey, keyPollInterval)
+		if errors.Is(err, auth.ErrNoSuchUser) {
+			return false, nil
 		}
-	}
-	return ctx.Err() == nil
+		return true, err
+	})
 }
 
 func (a *accounts) checkKey(accessKey string) checkedKey {
@@ -188,7 +207,10 @@ func (a *accounts) checkKey(accessKey string) checkedKey {
 		return checkedKey{err: err}
 	}
 	release, err := a.silence.runRequest(a.ctx, func(ctx context.Context) error {
-		_, err := a.gateways.getTokenClient(key.Token, true).DescribeToken(ctx)
+		token, err := a.gateways.getTokenClient(key.Token, true).DescribeToken(ctx)
+		if err == nil && checkKeyToken(token) != nil { // d74b435e created keys from signed tokens.
+			return client.ErrUnauthorized
+		}
 		return err
 	})
 	if release(); err == nil {

@@ -24,9 +24,6 @@ func (b *backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 	if len(input.CreateBucketConfiguration.Tags) > 0 {
 		return newNotImplementedError("Tags are not implemented.")
 	}
-	if err := b.checkNewBucketHost(ctx, *input.Bucket); err != nil {
-		return err
-	}
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
@@ -71,9 +68,6 @@ func (b *backend) ListBuckets(
 ) (s3response.ListAllMyBucketsResult, error) {
 	owner, limit := getAccount(ctx).Access, int(input.MaxBuckets)
 	result := s3response.ListAllMyBucketsResult{Prefix: input.Prefix}
-	if err := b.checkHost(ctx, ""); err != nil {
-		return result, err
-	}
 	result.Owner.ID, result.Owner.DisplayName = owner, owner
 	buckets, err := b.Catalog.ListBuckets(b.ctx, owner, input.Prefix, input.ContinuationToken, limit+1)
 	if len(buckets) > limit && limit > 0 {
@@ -90,13 +84,8 @@ func (b *backend) ListBuckets(
 func (b *backend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) { //nolint:revive
 	// versitygw makes this call after it parses a POST form, and before it limits the size of the form's file.
 	getRequest(ctx).allowFormWithoutFinalCRLF()
-	if err := b.checkHost(ctx, ""); err != nil { // This outranks NoSuchBucket, whose 404 a client takes for a missing key.
-		return nil, err
-	}
 	bucket, err := b.getBucket(ctx, *input.Bucket)
 	if err != nil {
-		return nil, err
-	} else if err := b.checkHost(ctx, bucket.Owner); err != nil {
 		return nil, err
 	}
 	acl := auth.ACL{Owner: bucket.Owner, Grantees: []auth.Grantee{

@@ -26,6 +26,9 @@ import (
 const (
 	// takedownCheckInterval is how often a running download checks its row and its blob.
 	takedownCheckInterval = 5 * time.Second
+	// maxUnconfirmedDuration is how long a download continues while the checks of its row or its access key fail. It outlasts a
+	// failover of the catalog.
+	maxUnconfirmedDuration = 30 * time.Second
 	// watcherDelay spares most downloads three goroutines.
 	watcherDelay = 50 * time.Millisecond
 	// maxSerialHashSize is the largest write for which package blake3 starts no goroutines.
@@ -192,15 +195,39 @@ func (d *download) watchForRevocation(ctx context.Context) {
 	}
 }
 
-// watchRow resets the connection once the key is deleted, or forbidden to the caller. A replaced object's download continues.
-func (d *download) watchRow(ctx context.Context) {
-	for wait.Sleep(ctx, takedownCheckInterval) {
-		row, err := d.catalog.FindObject(ctx, d.object.bucket, d.object.Key)
-		if err == nil && (row == nil || !row.IsPublic && !d.isOwner.Load()) {
-			resetConnection(d.connection)
-			return
+// waitForDenial calls checkAccess at each interval. It returns true once that denies the access, or has not confirmed it for
+// maxUnconfirmedDuration, and false at the end of ctx.
+func waitForDenial(ctx context.Context, interval time.Duration, checkAccess func() (isAllowed bool, _ error)) bool {
+	for confirmedAt := time.Now(); wait.Sleep(ctx, interval); {
+		startTime := time.Now()
+		isAllowed, err := checkAccess()
+		if err == nil && isAllowed {
+			confirmedAt = startTime
+		} else if err == nil || time.Since(confirmedAt) >= maxUnconfirmedDuration {
+			break
 		}
 	}
+	return ctx.Err() == nil
+}
+
+// watchRow resets the connection unless the catalog keeps confirming that the caller may read the content.
+func (d *download) watchRow(ctx context.Context) {
+	if waitForDenial(ctx, takedownCheckInterval, func() (bool, error) { return d.checkRow(ctx) }) {
+		resetConnection(d.connection)
+	}
+}
+
+// checkRow allows the key's content to whoever may read it now. Only the owner may finish replaced content, until the key is deleted.
+func (d *download) checkRow(ctx context.Context) (isAllowed bool, _ error) {
+	row, err := d.catalog.FindObject(ctx, d.object.bucket, d.object.Key)
+	switch {
+	case row == nil:
+		return false, err
+	case row.BlobID == d.object.BlobID || !d.isOwner.Load():
+		return row.BlobID == d.object.BlobID && (row.IsPublic || d.isOwner.Load()), nil
+	}
+	isDeleted, err := d.catalog.WasDeletedAfter(ctx, d.object.bucket, d.object.Object)
+	return !isDeleted, err
 }
 
 // watchForTakedown resets the connection once the blob is blocked or deleted. The gateway resets its own connection, but that

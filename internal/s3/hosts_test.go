@@ -10,14 +10,17 @@ import (
 var testDomains = []string{"storage.test", "S3.storage.test."}
 
 func TestParseHost(t *testing.T) {
-	for authority, expected := range map[string]host{
-		"": {}, "127.0.0.1:80": {}, "[::1]:80": {}, "storage.test": {}, "s3.storage.test.:443": {},
-		"a.b.S3.storage.test:80":   {bucket: "a.b"},
-		"drafts.storage.test":      {bucket: "drafts"},
-		"drafts.storage.test.cdn":  {unknownName: "drafts.storage.test.cdn"},
-		"drafts.otherstorage.test": {unknownName: "drafts.otherstorage.test"},
+	for authority, expected := range map[string]string{
+		"": "", "127.0.0.1:80": "", "[::1]:80": "", "localhost:80": "", "s3.": "", "storage.test": "", "s3.storage.test.:443": "",
+		"a.b.S3.storage.test:80": "a.b", "drafts.storage.test": "drafts",
 	} {
-		assert.Equal(t, expected, parseHost(authority, testDomains), authority)
+		bucket, isKnown := parseHost(authority, testDomains)
+		assert.True(t, isKnown, authority)
+		assert.Equal(t, expected, bucket, authority)
+	}
+	for _, authority := range []string{"drafts.storage.test.cdn", "otherstorage.test", "drafts.localhost:80", "drafts.127.0.0.1", ".storage.test"} {
+		_, isKnown := parseHost(authority, testDomains)
+		assert.False(t, isKnown, authority)
 	}
 }
 
@@ -33,8 +36,7 @@ func TestCheckDomain(t *testing.T) {
 func FuzzParseHost(f *testing.F) {
 	f.Add("drafts.s3.storage.test:80")
 	f.Fuzz(func(t *testing.T, authority string) {
-		parsed := parseHost(authority, testDomains)
-		require.False(t, parsed.bucket != "" && parsed.unknownName != "")
-		require.LessOrEqual(t, len(listBucketPrefixes(parsed.unknownName)), 63)
+		bucket, isKnown := parseHost(authority, testDomains)
+		require.True(t, isKnown || bucket == "")
 	})
 }

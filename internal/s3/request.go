@@ -43,9 +43,8 @@ type request struct {
 	object *catalog.Object
 	// servedObject is the one that a GetObject or HeadObject describes.
 	servedObject *catalog.Object
-	host         host
-	// hostOwners maps the owner of each bucket whose name starts host.unknownName to that name. checkHost fills it.
-	hostOwners map[string]string
+	// hostBucket is set for a virtual-hosted request.
+	hostBucket string
 	// reservedSize is the response's share of memory.
 	memory       *responseMemory
 	reservedSize int64
@@ -73,6 +72,10 @@ func (r *request) getID() string {
 }
 
 func (r *request) isRead() bool { return r.Method() == http.MethodGet || r.Method() == http.MethodHead }
+
+func (r *request) isHealthCheck() bool {
+	return r.isRead() && strings.TrimSuffix(r.getOriginalPath(), "/") == "/_healthz"
+}
 
 // getOriginalPath returns the decoded path by which versitygw routes. Until versitygw runs, Path lacks the dot segments.
 func (r *request) getOriginalPath() string {
@@ -136,7 +139,7 @@ func (b *backend) routeRequest(r *request) error {
 		b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
 		return r.sendError(err)
 	}
-	if r.isRead() && strings.TrimSuffix(r.getOriginalPath(), "/") == "/_healthz" {
+	if r.isHealthCheck() {
 		return r.SendStatus(http.StatusOK)
 	}
 	if !b.handlers.TryAcquire(1) {

@@ -20,7 +20,7 @@ func TestRecoveredPanicIsCountedAsAnInternalError(t *testing.T) {
 	app := fiber.New()
 	app.Use(recover.New(), b.handleRequest, func(fiber.Ctx) error { panic("injected") })
 	for path, expectedStatus := range map[string]int{"/_healthz": http.StatusOK, "/bucket": http.StatusInternalServerError} {
-		response, err := app.Test(httptest.NewRequest(http.MethodGet, path, nil), fiber.TestConfig{})
+		response, err := app.Test(httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil), fiber.TestConfig{})
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expectedStatus, response.StatusCode)

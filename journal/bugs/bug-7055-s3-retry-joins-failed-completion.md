@@ -4,5 +4,7 @@
 - **Symptom:** A retry that closely followed a failed completion got the same error, although its cause had ended.
 - **Cause:** The completion published its result before it left the map of running ones, so the retry joined it.
 - **Fix:** It leaves the map first (9c61cefb).
-- **Test:** `TestRetryOfACompletionDoesNotGetThePreviousError`.
+- **Elsewhere:** Key checks and probes use `singleflight`, which removes a call before it delivers the result. But a request could join a key check that had
+  read the key over 5 s earlier, and so outlive its deletion. It now starts another.
+- **Test:** `TestRetryOfACompletionDoesNotGetThePreviousError`, `TestRequestDoesNotJoinAnExpiredKeyCheck`.
 - **Cost:** None.

@@ -84,22 +84,20 @@ func TestS3RefusesVirtualHostedRequestsOfAnUnknownDomain(t *testing.T) {
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	createS3Bucket(t, s.server.url, s.alice, "gallery", types.BucketCannedACLPublicRead).putWithHeaders(t, "key", s3.PutObjectInput{})
 	createS3Bucket(t, s.server.url, s.alice, "drafts", "")
-	virtual := s.newBucketAtHost(t, s.alice, "storage.test", "drafts", false)
-	for _, key := range []string{"gallery/key", "missing/key", "empty.txt"} {
-		assert.Equal(t, "InvalidRequest", getErrorCode(virtual.putObject(key, nil)), key)
-		assert.Equal(t, "InvalidRequest", virtual.getContentID(t, key), key)
-		assert.Equal(t, "InvalidRequest", getErrorCode(virtual.deleteObject(key)), key)
+	createS3Bucket(t, s.server.url, s.bob, "foreign", "")
+	for _, name := range []string{"drafts", "missing", "foreign"} {
+		virtual := s.newBucketAtHost(t, s.alice, "storage.test", name, false)
+		for _, key := range []string{"gallery/key", "missing/key", "empty.txt"} {
+			assert.Equal(t, "InvalidRequest", getErrorCode(virtual.putObject(key, nil)), key)
+			assert.Equal(t, "InvalidRequest", virtual.getContentID(t, key), key)
+			assert.Equal(t, "InvalidRequest", getErrorCode(virtual.deleteObject(key)), key)
+		}
+		_, err := virtual.ListObjectsV2(virtual.ctx, &s3.ListObjectsV2Input{Bucket: virtual.name})
+		assert.ErrorContains(t, err, "--domain")
+		sendGetToHost(t, s.byKey, name+".storage.test", "/gallery/key").requireStatus(t, http.StatusBadRequest)
 	}
-	_, err := virtual.ListObjectsV2(virtual.ctx, &s3.ListObjectsV2Input{Bucket: virtual.name})
-	assert.ErrorContains(t, err, "--domain")
-	sendGetToHost(t, s.byKey, "drafts.storage.test", "/gallery/key").requireStatus(t, http.StatusBadRequest)
 
-	// Path style works under any name, whatever buckets others create.
-	createS3Bucket(t, s.server.url, s.bob, "storage", types.BucketCannedACLPublicRead)
-	require.Equal(t, computeID([]byte("gallery/key")), s.newBucketAtHost(t, s.alice, "storage.test", "gallery", true).getContentID(t, "key"))
-	sendGetToHost(t, s.byKey, "storage.test", "/gallery/key").requireStatus(t, http.StatusOK)
-	// An owner cannot lock itself out.
-	b := s.newBucketAtHost(t, s.alice, "assets.test", "assets", true)
-	_, err = b.CreateBucket(b.ctx, &s3.CreateBucketInput{Bucket: b.name})
-	require.Equal(t, "InvalidRequest", getErrorCode(err))
+	// A name without a dot cannot contain a bucket, and a load balancer may use any name for its health check.
+	require.Equal(t, computeID([]byte("gallery/key")), s.newBucketAtHost(t, s.alice, "gallery", "gallery", true).getContentID(t, "key"))
+	sendGetToHost(t, s.byKey, "instance.storage.test", "/_healthz").requireStatus(t, http.StatusOK)
 }

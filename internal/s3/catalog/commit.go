@@ -62,6 +62,16 @@ func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, 
 	return commit, c.recordDateRefusal(ctx, writeTarget{bucket, key, ""}, write.Order, err)
 }
 
+// deletionPart is the part under which last_writes keeps the last deletion of a key's object, also after later writes.
+const deletionPart = "deletion"
+
+// WasDeletedAfter reports whether the key of object has been deleted since the write of object, within maxWriteDuration.
+func (c *Catalog) WasDeletedAfter(ctx context.Context, bucket *Bucket, object *Object) (bool, error) {
+	name, _ := ParseName(object.Reference)
+	deletion, err := findLastWrite(ctx, c, writeTarget{bucket, object.Key, deletionPart})
+	return deletion.Sequence > name.Sequence, err
+}
+
 func isPrivate(object *Object) bool { return object != nil && !object.IsPublic }
 
 // isSameObject reports whether a client can distinguish next from current only by its modification time. current may be nil.
@@ -108,7 +118,9 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 	if commit.IsSkipped, err = t.orderWrite(writeTarget{bucket, key, ""}, ordered); err != nil {
 		return commit, err
 	} else if !commit.IsSkipped {
-		err = t.replaceObject(bucket, current, next)
+		if err = t.replaceObject(bucket, current, next); err == nil && current != nil && next == nil {
+			err = t.saveLastWrite(writeTarget{bucket, key, deletionPart}, ordered.orderedWrite)
+		}
 	} else if next != nil {
 		err = t.queueGarbage(bucket.Name, Reference{next.Reference, next.BlobID, bucket.Owner}, dueNow)
 	}
