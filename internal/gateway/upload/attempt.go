@@ -44,6 +44,8 @@ type operationRun struct {
 	request wire.LookupRequest
 	newest  *blob.Record
 	minRank blob.Rank
+	// storedShards is that of the last supersededError.
+	storedShards map[committee.NodeID]committee.ShardSet
 
 	yield yieldState
 	queue queueEntry
@@ -139,7 +141,7 @@ func (r *operationRun) preparePlan(tally *wire.Tally, lookupTime time.Time) (pla
 	if err != nil {
 		return p, err
 	}
-	p.effects, r.newest = &r.sent, tally.Record
+	p.effects, p.storedShards, r.newest = &r.sent, r.storedShards, tally.Record
 	p.nodeClock, p.ignoresRetiredBounds = tally.GetNodeClock(), r.restartCount >= maxRetiredBoundLookupCount
 	if err := p.chooseGeneration(r.ID, tally, max(r.minRank, r.initialMinRank)); err != nil {
 		return p, err
@@ -204,7 +206,7 @@ func (r *operationRun) prepareRetry(ctx context.Context, superseded *supersededE
 	if r.request.Reservation != nil && time.Since(lookupTime) >= minReservationTimeout {
 		r.lostReservationCount++ // The caller's next confirmation may be as slow.
 	}
-	r.request.Reservation, r.minRank = nil, superseded.rank
+	r.request.Reservation, r.minRank, r.storedShards = nil, superseded.rank, superseded.storedShards
 	if superseded.rank == 0 {
 		if r.hasMissedPreconditionDeadline {
 			// The nodes disagree on the precondition until their next index sync.

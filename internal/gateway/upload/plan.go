@@ -49,6 +49,9 @@ type plan struct {
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
 	held committee.ShardSet
+	// storedShards is, by node, the pairs that the previous attempt has sent or verified. They need no verification, which could
+	// outlast the next era too. A node that has lost one since does not acknowledge it, and gets it again.
+	storedShards map[committee.NodeID]committee.ShardSet
 	// verifiesPairs makes a plan without content count only the shards whose pairs were verified before their commit.
 	verifiesPairs bool
 	// firstVotes is set if no lookup has preceded the plan; see tryFirstWrite. firstReservation may be nil.

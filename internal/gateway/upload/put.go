@@ -35,10 +35,8 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	if err != nil {
 		return nil, err
 	}
-	admissionContext, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	if !u.uploadSlots.acquire(admissionContext, request.Reference.Owner, 1) {
-		return nil, cmp.Or(ctx.Err(), ErrOverloaded)
+	if err := admitWrite(ctx, &u.uploadSlots, request.Reference.Owner); err != nil {
+		return nil, err
 	}
 	defer u.uploadSlots.release(request.Reference.Owner, 1)
 

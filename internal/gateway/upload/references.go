@@ -105,7 +105,7 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 		readable  liveness.Result
 		readError error
 	)
-	return u.runOperation(ctx, operation{
+	return u.runAdmitted(ctx, operation{
 		Target: target, needsContent: true, needsLiveRecord: true, audience: &target.Reference.Owner,
 		isIndependentOf: func(_ []blob.Record, tally *wire.Tally) bool { return readError == nil && !terms.hasConflict(tally) },
 		isDecided: func(tally *wire.Tally) bool {
@@ -120,24 +120,24 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 			result.precondition, result.verifiesPairs = new(readable.Record), terms.VerifiesPairs
 			return result, cmp.Or(err, checkDefaultVisibility(result, target.Reference, readable))
 		},
-	})
+	}, u.runOperation)
 }
 
 // Extend makes a live reference expire no earlier than ttl from now, or never if ttl is blob.NoTTL.
 func (u *Uploader) Extend(ctx context.Context, target Target, ttl time.Duration) (*committee.Certificate, error) {
-	return u.recommitRecord(ctx, newRecommit(target, func(p *plan) { p.ttl = &ttl }))
+	return u.runAdmitted(ctx, newRecommit(target, func(p *plan) { p.ttl = &ttl }), u.recommitRecord)
 }
 
 // Certify returns a certificate of a live reference from the current committee.
 func (u *Uploader) Certify(ctx context.Context, target Target) (*committee.Certificate, error) {
 	recommit := newRecommit(target, func(*plan) {})
 	recommit.isReadOnly, recommit.isIndependentOf = true, nil
-	return u.recommitRecord(ctx, recommit)
+	return u.runAdmitted(ctx, recommit, u.recommitRecord)
 }
 
 // Publish makes a live reference public.
 func (u *Uploader) Publish(ctx context.Context, target Target) (*committee.Certificate, error) {
-	return u.runOperation(ctx, newRecommit(target, func(p *plan) { p.kind = blob.KindPublic }))
+	return u.runAdmitted(ctx, newRecommit(target, func(p *plan) { p.kind = blob.KindPublic }), u.runOperation)
 }
 
 func (u *Uploader) recommitRecord(ctx context.Context, recommit operation) (*committee.Certificate, error) {
@@ -175,7 +175,11 @@ func newRecommit(target Target, edit func(*plan)) operation {
 // Delete commits a tombstone of the reference, which may be blob.AllReferences. Deleting again succeeds. The error is
 // ErrNotFound if the reference has never existed; the tombstone then cancels any failed write of it.
 func (u *Uploader) Delete(ctx context.Context, target Target) (*committee.Certificate, error) {
-	deletion := newDeletion(target, blob.Record{})
+	return u.runAdmitted(ctx, newDeletion(target, blob.Record{}), u.runDeletion)
+}
+
+func (u *Uploader) runDeletion(ctx context.Context, deletion operation) (*committee.Certificate, error) {
+	target := deletion.Target
 	certificate, err := u.runOperation(ctx, deletion.requireOwnRecord())
 	var deleted blob.Record
 	if errors.Is(err, errNoOwnRecord) {

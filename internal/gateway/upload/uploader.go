@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// maxUploadCount limits the uploads in progress, and one owner to half of those that others leave.
-	// Each holds one stripe buffer and at most one spool file.
+	// maxUploadCount limits the uploads in progress, and the writes without content too, and one owner to half of those that others leave.
+	// An upload holds one stripe buffer and at most one spool file.
 	maxUploadCount = 512
 	// admissionTimeout is how long an upload waits for another to end when there are maxUploadCount.
 	admissionTimeout = 800 * time.Millisecond
@@ -77,7 +77,9 @@ type Uploader struct {
 	config  Config
 	metrics *metrics
 
-	uploadSlots    fairBudget[string] // by owner
+	uploadSlots fairBudget[string] // by owner
+	// referenceSlots is for the writes without content, so that slow uploads delay no deletion.
+	referenceSlots fairBudget[string]
 	spooler        *spool.Spooler
 	encodingBudget *semaphore.Weighted
 	backlog        *backlog
@@ -116,6 +118,7 @@ func New(config Config) (*Uploader, error) {
 		config:          config,
 		metrics:         metrics,
 		uploadSlots:     fairBudget[string]{capacity: maxUploadCount},
+		referenceSlots:  fairBudget[string]{capacity: maxUploadCount},
 		spooler:         spooler,
 		backlog:         newBacklog(),
 		referenceQueues: referenceQueues{queues: map[blob.Position]*referenceQueue{}},

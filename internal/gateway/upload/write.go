@@ -65,8 +65,9 @@ type owner struct {
 
 // addOwner adds an owner for member.
 func (w *write) addOwner(member committee.Member, unverified committee.ShardSet) {
+	stored := w.storedShards[member.ID]
 	w.owners = append(w.owners, &owner{
-		member: member, transferState: transferState{unverified: unverified}, commitState: commitState{needsCommit: true},
+		member: member, stored: stored, transferState: transferState{unverified: unverified.Subtract(stored)}, commitState: commitState{needsCommit: true},
 	})
 }
 
@@ -91,6 +92,8 @@ type supersededError struct {
 	rank blob.Rank
 	// record is what the node calls the newest of the reference, unverified, or nil.
 	record *blob.Record
+	// storedShards is set only after the start of an era; see plan.storedShards.
+	storedShards map[committee.NodeID]committee.ShardSet
 }
 
 func (e *supersededError) Error() string {
@@ -210,8 +213,10 @@ func (w *write) advanceState() {
 	if current := w.uploader.config.Agent.GetView().Committee; current != w.committee {
 		w.adoptCommittee(current)
 	}
-	if w.certificate == nil && w.record.GetRank() < w.committee.Era.GetBase() {
-		w.cancel(&supersededError{})
+	// Pairs have no rank, so a transfer that outlasts its era goes on until the record would be signed.
+	isTransferring := w.content != nil && w.signed == nil && w.countShards(getStoredShards) < w.committee.Params.GetQuorum()
+	if w.certificate == nil && !isTransferring && w.record.GetRank() < w.committee.Era.GetBase() {
+		w.cancel(&supersededError{storedShards: w.listStoredShards()})
 		return
 	}
 	w.resumeDeadline()
@@ -263,6 +268,17 @@ func (w *write) isDue(b backoff, now time.Time) bool {
 		w.wakeTime = b.retryTime
 	}
 	return !b.retryTime.After(now)
+}
+
+func (w *write) listStoredShards() map[committee.NodeID]committee.ShardSet {
+	if w.content == nil {
+		return nil
+	}
+	shards := map[committee.NodeID]committee.ShardSet{}
+	for _, o := range w.owners {
+		shards[o.member.ID] = o.stored
+	}
+	return shards
 }
 
 // countShards sums the owned shards that getShards returns for each owner.
