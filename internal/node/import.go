@@ -146,6 +146,10 @@ func (s *service) handleImportRecords(_ context.Context, call *rpc.Call, request
 			return err
 		} else if reply.IsNew[index] {
 			newRecords = append(newRecords, record)
+		} else if isShortened, err := s.isShortenedRecord(record); err != nil {
+			return err
+		} else if isShortened {
+			reply.ShortenedIndexes = append(reply.ShortenedIndexes, index)
 		}
 	}
 	if request.IsMerged {
@@ -175,6 +179,16 @@ func (s *service) isImportableRecord(record blob.Record) (bool, error) {
 	}
 	isLater := func(other blob.Record) bool { return !other.IsReservation && other.Epoch > record.Epoch }
 	return !slices.ContainsFunc(overridden, isLater), errors.Join(err, deletionError)
+}
+
+// isShortenedRecord reports whether record is live, and a write that could not see it has set an earlier expiry.
+func (s *service) isShortenedRecord(record blob.Record) (bool, error) {
+	lossEpoch := s.config.Agent.GetCommittee().LossEpoch
+	if record.Epoch >= lossEpoch || !record.IsLive(s.config.Now()) || record.Purpose != blob.PurposeNone {
+		return false, nil
+	}
+	stored, err := s.store.GetRecord(record.GetPosition())
+	return stored != nil && !stored.IsTombstone() && stored.Epoch >= lossEpoch && stored.ExpiresAt < record.ExpiresAt, err
 }
 
 // listUnnamedTombstones returns the tombstones of the references without a name. A deletion of the legacy reference, whose

@@ -59,4 +59,6 @@ type ImportRecordsReply struct {
 	Stamp
 	// IsNew is set for each record that the index lacked, unless it has a higher one, or one from a later epoch.
 	IsNew []bool `cbor:"1,keyasint"`
+	// ShortenedIndexes has the live records that a loss may have taken, and whose reference has since got an earlier expiry.
+	ShortenedIndexes []int `cbor:"2,keyasint,omitempty"`
 }

@@ -82,11 +82,15 @@ type importer struct {
 	indexOutcomes map[blob.ID]Outcome
 	// indexedIDs has the blobs of which those indexes have a usable record. It is filled only after a loss.
 	indexedIDs map[blob.ID]bool
+	// unrestorableIDs has the blobs of which they have a live record that may be lost, and that no import restores.
+	unrestorableIDs map[blob.ID]bool
 
 	mutex sync.Mutex // guards the fields below, and serialises OnResult
 	// damagedResults and unknownResults are decided once all files have been read.
 	damagedResults []Result
 	unknownResults map[blob.ID][]Result
+	// shortenedRecords has the records of wire.ImportRecordsReply.ShortenedIndexes, for one partition.
+	shortenedRecords map[blob.Record]bool
 }
 
 // ImportFiles imports the files at paths, and those below the directories among them. It fails before it changes anything
@@ -99,7 +103,8 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	}
 	m := &importer{
 		Config: config, cluster: newClusterClient(config, current), params: current.Params,
-		indexOutcomes: map[blob.ID]Outcome{}, indexedIDs: map[blob.ID]bool{}, unknownResults: map[blob.ID][]Result{},
+		indexOutcomes: map[blob.ID]Outcome{}, indexedIDs: map[blob.ID]bool{}, unrestorableIDs: map[blob.ID]bool{},
+		shortenedRecords: map[blob.Record]bool{}, unknownResults: map[blob.ID][]Result{},
 	}
 	// Pairs follow the records, since an owner stores none without its record.
 	if err := m.importIndexes(ctx, found); err != nil {
@@ -109,7 +114,7 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	files.SetLimit(fileConcurrency)
 	for _, path := range found.filePaths {
 		files.Go(func() error {
-			if err := m.importFile(ctx, path); err != nil && ctx.Err() == nil {
+			if err := m.importFile(ctx, path, found.isOptional[path]); err != nil && ctx.Err() == nil {
 				m.reportResult(Result{Path: path, Outcome: Failed, Err: err})
 			}
 			return nil
@@ -123,7 +128,7 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	return ctx.Err()
 }
 
-func (m *importer) importFile(ctx context.Context, path string) error {
+func (m *importer) importFile(ctx context.Context, path string, isOptional bool) error {
 	file, err := m.FS.Open(path)
 	if err != nil {
 		return err
@@ -155,7 +160,7 @@ func (m *importer) importFile(ctx context.Context, path string) error {
 			break
 		}
 	}
-	if _ = pairs.Wait(); pairCount == 0 && info.Size() > 0 {
+	if _ = pairs.Wait(); pairCount == 0 && info.Size() > 0 && !isOptional {
 		return fmt.Errorf("it has no sliver pair of a cluster with %d shards and %d partitions", m.params.ShardCount, m.params.PartitionCount)
 	}
 	return readError
@@ -166,6 +171,9 @@ func (m *importer) finishPair(ctx context.Context, result Result) {
 	indexOutcome := m.indexOutcomes[result.Pair.ID]
 	if result.Outcome != Failed && indexOutcome == Restorable || result.Outcome == Unknown && indexOutcome == Deleted {
 		result.Outcome = indexOutcome
+	}
+	if result.Outcome == Deleted && m.unrestorableIDs[result.Pair.ID] {
+		result.Outcome = Unknown
 	}
 	if result.Outcome == Unknown {
 		m.mutex.Lock()

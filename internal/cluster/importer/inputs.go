@@ -13,12 +13,17 @@ import (
 const maxDirectoryDepth = 16
 
 // inputs is the files and the index directories of an import.
-type inputs struct{ filePaths, indexPaths []string }
+type inputs struct {
+	filePaths, indexPaths []string
+	// isOptional has the files that lie beside a store's content, such as a log. They may have no pair.
+	isOptional map[string]bool
+}
 
 func listInputs(fileSystem vfs.FS, paths []string) (found inputs, _ error) {
+	found.isOptional = map[string]bool{}
 	for _, path := range paths {
 		previousCount := len(found.filePaths) + len(found.indexPaths)
-		if err := found.addPath(fileSystem, path, 0); err != nil {
+		if err := found.addPath(fileSystem, path, 0, false); err != nil {
 			return found, err
 		}
 		if len(found.filePaths)+len(found.indexPaths) == previousCount {
@@ -38,17 +43,19 @@ func listInputs(fileSystem vfs.FS, paths []string) (found inputs, _ error) {
 	return found, nil
 }
 
-func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int) error {
+func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int, isOptional bool) error {
 	info, err := fileSystem.Stat(path)
 	switch {
 	case err != nil:
 		return err
 	case info.IsDir() && depth == maxDirectoryDepth:
 		return fmt.Errorf("%s is more than %d directories deep", path, maxDirectoryDepth)
+	case !info.IsDir() && !info.Mode().IsRegular() && isOptional:
+		return nil
 	case !info.IsDir() && !info.Mode().IsRegular():
 		return fmt.Errorf("%s is neither a regular file nor a directory", path)
 	case !info.IsDir():
-		i.filePaths = append(i.filePaths, path)
+		i.filePaths, i.isOptional[path] = append(i.filePaths, path), isOptional
 		return nil
 	}
 	names, err := fileSystem.List(path)
@@ -59,24 +66,31 @@ func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int) error {
 		i.indexPaths = append(i.indexPaths, path)
 		return nil
 	}
-	for _, name := range selectContentNames(fileSystem, path, names) {
-		if err := i.addPath(fileSystem, fileSystem.PathJoin(path, name), depth+1); err != nil {
+	isStore, storeParentName := store.IsStoreDirectory(names), findStoreParent(fileSystem, path)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		isChildOptional := isOptional
+		switch {
+		case isStore && store.IsDisposable(name), storeParentName != "" && name == "identity":
+			continue
+		case isStore:
+			isChildOptional = !store.HasContent(name)
+		case storeParentName != "":
+			isChildOptional = name != storeParentName
+		}
+		if err := i.addPath(fileSystem, fileSystem.PathJoin(path, name), depth+1, isChildOptional); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// selectContentNames omits the entries of a node's directory, data directory or store that hold neither pairs nor records.
-func selectContentNames(fileSystem vfs.FS, directory string, names []string) []string {
+// findStoreParent returns the entry of a node's directory or data directory that leads to its store, or "" for any other
+// directory.
+func findStoreParent(fileSystem vfs.FS, directory string) string {
 	for _, child := range [][]string{{"store"}, {"data", "store"}} {
 		if children, _ := fileSystem.List(fileSystem.PathJoin(append([]string{directory}, child...)...)); store.IsStoreDirectory(children) {
-			return child[:1]
+			return child[0]
 		}
 	}
-	if store.IsStoreDirectory(names) {
-		names = slices.DeleteFunc(names, func(name string) bool { return !store.HasContent(name) })
-	}
-	slices.Sort(names)
-	return names
+	return ""
 }

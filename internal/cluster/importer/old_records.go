@@ -50,7 +50,13 @@ func (m *importer) listRecords(partition int, indexes map[string]recordSource) (
 			}
 		}
 	}
-	return slices.DeleteFunc(selectCurrentRecords(records), func(record blob.Record) bool { return isOld(record) && !isTrusted[record] }), markerEra, nil
+	return slices.DeleteFunc(selectCurrentRecords(records), func(record blob.Record) bool {
+		isOmitted := isOld(record) && !isTrusted[record]
+		if isOmitted && record.IsLive(m.Now()) && current.MayHaveLost(&record) {
+			m.unrestorableIDs[record.ID] = true
+		}
+		return isOmitted
+	}), markerEra, nil
 }
 
 // restoreRecords has the records of request merged. An owner that lacks an old record is evidence of its deletion, so every

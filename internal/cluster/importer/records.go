@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
@@ -83,6 +84,7 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 			}
 		}
 	}
+	m.reportShortenedRecords(strings.Join(slices.Sorted(maps.Keys(indexes)), ", "))
 	if m.RestoresRecords {
 		for request.Records = range slices.Chunk(append(newTombstones, newReferences...), wire.MaxPageRecords) {
 			if err := m.restoreRecords(ctx, request); err != nil {
@@ -99,6 +101,24 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 		)})
 	}
 	return nil
+}
+
+// reportShortenedRecords reports the references that would end earlier than their owners were told before the loss. Only
+// a gateway can sign the later expiry again. No call of an owner may be running.
+func (m *importer) reportShortenedRecords(path string) {
+	for _, record := range selectCurrentRecords(slices.Collect(maps.Keys(m.shortenedRecords))) {
+		expiry := "never"
+		if expiryTime := record.GetExpiryTime(); expiryTime != nil {
+			expiry = expiryTime.Format(time.RFC3339)
+		}
+		m.unrestorableIDs[record.ID] = true
+		m.reportResult(Result{Path: path, Outcome: Failed, Err: fmt.Errorf(
+			"the reference %q of the owner %q to blob %s was written again with an earlier expiry than the input's (%s); "+
+				"extend it with 'gimbal extend', upload it again if it has expired, or delete it",
+			record.Reference.Name, record.Reference.Owner, record.ID, expiry,
+		)})
+	}
+	clear(m.shortenedRecords)
 }
 
 func (m *importer) setIndexOutcomes(tombstones, references []blob.Record, unverifiedIDs map[blob.ID]bool) {
@@ -200,6 +220,13 @@ func (m *importer) callOwner(
 	if reply.Epoch != current.Epoch || len(reply.IsNew) != len(request.Records) {
 		return nil, fmt.Errorf("node %s answered %d records in epoch %d, expected %d in epoch %d",
 			owner, len(reply.IsNew), reply.Epoch, len(request.Records), current.Epoch)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, index := range reply.ShortenedIndexes {
+		if index >= 0 && index < len(request.Records) {
+			m.shortenedRecords[request.Records[index]] = true
+		}
 	}
 	return reply.IsNew, nil
 }

@@ -71,6 +71,12 @@ func HasContent(name string) bool {
 	return name == segmentDirectoryName || name == lostFoundDirectoryName || name == indexDirectoryName
 }
 
+// IsDisposable reports whether the entry name of a store's directory is one that the store creates, and that has no
+// usable pair or record. "copies" is that of the node's copy store.
+func IsDisposable(name string) bool {
+	return slices.Contains([]string{lockName, reserveDirectoryName, damagedDirectoryName, partialArchiveName, "copies"}, name)
+}
+
 // IsInUse reports whether directory holds the segments or the index of a store that another process has open.
 func IsInUse(fileSystem vfs.FS, directory string) bool {
 	storePath := directory + "/../" // PathJoin would ignore that directory may be a symbolic link.

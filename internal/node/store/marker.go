@@ -88,11 +88,15 @@ func (x *RecordIndex) GetMarker(partition int) (era blob.Era, hasMarker bool) {
 // GetLastMarker returns the synced marker of partition, or else the one that the store had before it was found old, or the
 // zero value. No old record of the index had been deleted before that era.
 func (x *RecordIndex) GetLastMarker(partition int) (Marker, error) {
-	if marker, hasMarker := x.index.getMarker(partition); hasMarker {
+	return x.index.getLastMarker(partition)
+}
+
+func (x *index) getLastMarker(partition int) (Marker, error) {
+	if marker, hasMarker := x.getMarker(partition); hasMarker {
 		return marker, nil
 	}
 	key := getFormerMarkerKey(partition)
-	values, err := x.index.listValues(key, append(slices.Clone(key), 0), 1)
+	values, err := x.listValues(key, append(slices.Clone(key), 0), 1)
 	return decodeMarker(slices.Concat(values...)), err
 }
 
@@ -120,9 +124,10 @@ func (s *Store) MarkSynced(partition int, marker Marker) error {
 	return s.Sync()
 }
 
-// GetMarker returns the synced marker of partition, or the zero value.
+// GetMarker is RecordIndex.GetLastMarker.
 func (c *ClosedIndex) GetMarker(partition int) (Marker, error) {
-	err := c.index.loadMarker(partition)
-	marker, _ := c.index.getMarker(partition)
-	return marker, err
+	if err := c.index.loadMarker(partition); err != nil {
+		return Marker{}, err
+	}
+	return c.index.getLastMarker(partition)
 }
