@@ -50,6 +50,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [A process that is short of cores or link](design/overload.md)
 - [Doubling the partitions of a running cluster](design/partition-doubling.md)
 - [The planner](design/planner.md)
+- [One age for the policy](design/policy-age.md)
 - [Rare failures, and the limits that remain](design/rare-failures.md)
 - [CPU time of a routed read](design/read-cpu-fleet.md)
 - [CPU time of a cold read](design/read-cpu.md)

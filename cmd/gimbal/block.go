@@ -25,14 +25,11 @@ type unblockCommand struct {
 }
 
 func (c *blockCommand) Run(ctx context.Context, g *globals) error {
-	if len(c.IDs) == 0 && !c.ShouldList {
-		return errors.New("expected blob IDs or --list")
+	if (len(c.IDs) > 0) == c.ShouldList {
+		return errors.New("expected either blob IDs to block, or --list")
 	}
 	listing, err := c.changePolicy(ctx, g, control.PolicyChange{Block: c.IDs})
 	if c.ShouldList {
-		if err == nil && len(c.IDs) > 0 && len(listing.Blocked) == 0 { // The reply to a change omits a large list.
-			listing, err = c.changePolicy(ctx, g, control.PolicyChange{})
-		}
 		for _, id := range listing.Blocked {
 			fmt.Println(id)
 		}
@@ -56,9 +53,13 @@ func (f operatorFlags) changePolicy(
 		return control.PolicyListing{}, err
 	}
 	listing, err := client.ChangePolicy(ctx, change)
+	if err == nil && listing.IsUnenforced {
+		return listing, fmt.Errorf("the change is stored, but over a third of a partition's shards lack it, and so do these gateways: %s; "+
+			"if they run and reach those shards, they keep the older policy until the network recovers", strings.Join(listing.StaleGateways, ", "))
+	}
 	if len(listing.StaleGateways) > 0 {
 		fmt.Fprintf(os.Stderr,
-			"gimbal: warning: these gateways keep an older policy until they reach a controller or the nodes: %s\n",
+			"gimbal: warning: these gateways have not yet confirmed the policy: %s\n",
 			strings.Join(listing.StaleGateways, ", "))
 	}
 	if listing.LacksReplicas {

@@ -45,7 +45,10 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 		return reply, err
 	}
 	if !heartbeat.IsPoll {
-		return membership.HeartbeatReply{Store: t.counters.buildStoreReply(peer, s)}, nil
+		if reply.Store = t.counters.buildStoreReply(peer, s); heartbeat.NeedsPolicyConfirmation {
+			reply.ConfirmedPolicyVersion = t.policy.confirmPolicyVersion(ctx)
+		}
+		return reply, nil
 	}
 	var acceptance *membership.Acceptance
 	var revocationError error

@@ -84,6 +84,9 @@ type PolicyListing struct {
 	// LacksReplicas means that fewer than 2f + 1 shards store Version, so a gateway that starts while no
 	// controller answers may take an older policy for the current one.
 	LacksReplicas bool `json:"lacks_witnesses"`
+	// IsUnenforced, after a block or a revocation, means that f + 1 shards of a partition lack Version too. They could go on
+	// confirming the older policy of StaleGateways.
+	IsUnenforced bool `json:"is_unenforced,omitempty"`
 	// PendingRevocations names the tokens that were revoked before the leader's recovery, which has yet to end.
 	// Too few nodes may store such a revocation, so a client may have to repeat it.
 	PendingRevocations []string `json:"pending_revocations,omitempty"`
@@ -124,11 +127,22 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	if err := t.policy.waitForDelivery(ctx, &listing); err != nil {
 		return listing, err
 	}
-	return listing, t.policy.checkRestrictionStored(change, changed)
+	if err := t.policy.checkRestrictionStored(change, changed); err != nil || !change.removesAccess() {
+		return listing, err
+	}
+	err = t.policy.waitForEnforcement(ctx, &listing)
+	return listing, err
 }
 
 // policyWriter applies an operator's changes of the policy, and follows their delivery.
-type policyWriter struct{ *leaderState }
+type policyWriter struct {
+	*leaderState
+
+	// checkSemaphore guards the start and the result of the latest check of confirmPolicyVersion.
+	checkSemaphore chan struct{}
+	checkStartTime time.Time
+	checkedVersion uint64
+}
 
 func (w *policyWriter) editPolicy(next *snapshot, change PolicyChange) error {
 	if !next.isRecovered && change.isRestriction() {
@@ -195,27 +209,30 @@ func checkPolicySize(policy membership.Policy, current *committee.Committee) err
 // waitForDelivery waits briefly until a quorum of checkpoint replicas and every gateway that is up have the version of
 // listing, and records there who lacks it.
 func (w *policyWriter) waitForDelivery(ctx context.Context, listing *PolicyListing) error {
-	hasVersion := func(s *session) bool { return s.policyVersion >= listing.Version }
-	_, err := w.pollUntil(ctx, confirmationTimeout, func() bool {
-		listing.StaleGateways = []string{}
-		listing.LacksReplicas = !w.countVotesLocked(w.checkpointReplicas, hasVersion).isQuorum()
-		isAwaited := listing.LacksReplicas
-		for peer, s := range w.sessions {
-			if peer.Role == identity.RoleGateway && !hasVersion(s) {
-				listing.StaleGateways, isAwaited = append(listing.StaleGateways, peer.ID), isAwaited || !s.isDown()
-			}
-		}
-		for _, gateway := range w.describeGatewaysLocked(w.current) {
-			if w.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil {
-				// A gateway gets downTimeout to find a new leader.
-				listing.StaleGateways = append(listing.StaleGateways, gateway.ID)
-				isAwaited = isAwaited || time.Since(w.startedAt) < downTimeout
-			}
-		}
-		return !isAwaited
-	})
-	slices.Sort(listing.StaleGateways)
+	_, err := w.pollUntil(ctx, confirmationTimeout, func() bool { return !w.recordDeliveryLocked(listing) })
 	return err
+}
+
+// recordDeliveryLocked records in listing who lacks its version, and reports whether one of them is worth waiting for.
+func (w *policyWriter) recordDeliveryLocked(listing *PolicyListing) (isAwaited bool) {
+	hasVersion := func(s *session) bool { return s.policyVersion >= listing.Version }
+	listing.StaleGateways = []string{}
+	listing.LacksReplicas = !w.countVotesLocked(w.checkpointReplicas, hasVersion).isQuorum()
+	isAwaited = listing.LacksReplicas
+	for peer, s := range w.sessions {
+		if peer.Role == identity.RoleGateway && !hasVersion(s) {
+			listing.StaleGateways, isAwaited = append(listing.StaleGateways, peer.ID), isAwaited || !s.isDown()
+		}
+	}
+	for _, gateway := range w.describeGatewaysLocked(w.current) {
+		if w.sessions[identity.Peer{Role: identity.RoleGateway, ID: gateway.ID}] == nil {
+			// A gateway gets downTimeout to find a new leader.
+			listing.StaleGateways = append(listing.StaleGateways, gateway.ID)
+			isAwaited = isAwaited || time.Since(w.startedAt) < downTimeout
+		}
+	}
+	slices.Sort(listing.StaleGateways)
+	return isAwaited
 }
 
 // restrictPolicy is editPolicy before recovery, for a change that isRestriction.

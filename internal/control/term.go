@@ -50,7 +50,7 @@ func newTerm(ctx context.Context, config Config) (*term, error) {
 		acceptances: &acceptanceGranter{leaderState: state},
 		upgrader:    &formatUpgrader{leaderState: state},
 		eras:        &eraStarter{leaderState: state},
-		policy:      &policyWriter{leaderState: state},
+		policy:      &policyWriter{leaderState: state, checkSemaphore: make(chan struct{}, 1)},
 		planner:     &epochPlanner{clusterView: state.clusterView},
 		prober:      &prober{leaderState: state},
 	}

@@ -104,7 +104,6 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	handlerConfig.Copies, handlerConfig.Downloader, handlerConfig.Uploader = copies, downloader, uploader
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)
 	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards
-	handlerConfig.IsPolicyOutdated = monitor.IsPolicyOutdated
 	handlerConfig.Now, handlerConfig.GetEarliestTime = clock.GetTime, clock.GetEarliestTime
 	handlerConfig.Revocations, handlerConfig.WriterKey = revocations, p.identity.SigningKey
 	handlerConfig.FindReference = func(ctx context.Context, id blob.ID, reference blob.Reference) (int64, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/signedtoken"
 )
 
-var errNoPolicy = newUnavailableError("the current tokens and blocklist have not been received")
+var errNoPolicy = newUnavailableError("the current tokens and blocklist are not confirmed")
 
 // Authorizer maps bearer tokens to rights. Its methods are called concurrently and must not block.
 type Authorizer interface {
@@ -25,8 +25,8 @@ type Authorizer interface {
 // for every stripe sent, and must not block.
 type Blocklist interface {
 	IsBlocked(id blob.ID) bool
-	// HasPolicy reports whether the list is known. Until it is, every blob is answered with 503.
-	HasPolicy() bool
+	// WaitForPolicy is that of membership.Agent. While it is false, every blob and every token is answered with 503.
+	WaitForPolicy() bool
 }
 
 // credentials are what a request presents.
@@ -98,7 +98,7 @@ func (g *Gateway) authenticateRequest(w *responseWriter, presented credentials) 
 	switch {
 	case presented.secret == "":
 		return nil
-	case g.isPolicyOutdated():
+	case !g.waitForPolicy():
 		return errNoPolicy
 	case presented.isInPath || signedtoken.HasTokenSyntax(presented.secret):
 		if sender.signed, err = g.verifySignedToken(w.clientContext, presented); err == nil {
@@ -133,6 +133,9 @@ func (g *Gateway) findStoredToken(secret string) (membership.Token, error) {
 // checkRevocation returns an error if the token of an authenticated caller, or its issuer, has been revoked since.
 // A running response and an upload call it repeatedly. They outlast the expiry of a signed token.
 func (g *Gateway) checkRevocation(sender *caller) error {
+	if !g.waitForPolicy() {
+		return errNoPolicy
+	}
 	if sender.signed != nil {
 		return classifyTokenError(g.verifier.CheckIssuer(sender.signed))
 	}
@@ -191,18 +194,20 @@ func (g *Gateway) authorizeRead(w *responseWriter, presented credentials, id blo
 }
 
 func (g *Gateway) checkBlocklist(id blob.ID) error {
-	switch blocklist := g.config.Blocklist; {
-	case blocklist == nil:
-	case !blocklist.HasPolicy():
+	switch {
+	case !g.waitForPolicy():
 		return errNoPolicy
-	case blocklist.IsBlocked(id):
+	case g.isBlocked(id):
 		return errBlocked
-	case g.isPolicyOutdated():
-		return errNoPolicy
 	}
 	return nil
 }
 
-func (g *Gateway) isPolicyOutdated() bool {
-	return g.config.IsPolicyOutdated != nil && g.config.IsPolicyOutdated()
+func (g *Gateway) isBlocked(id blob.ID) bool {
+	return g.config.Blocklist != nil && g.config.Blocklist.IsBlocked(id)
+}
+
+// waitForPolicy reports whether the blocklist, the tokens and the issuers are recent enough to allow a request. It precedes their use.
+func (g *Gateway) waitForPolicy() bool {
+	return g.config.Blocklist == nil || g.config.Blocklist.WaitForPolicy()
 }

@@ -1,3 +1,3 @@
 package gateway
 
-func (*fakeCluster) HasPolicy() bool { return true }
+func (*fakeCluster) WaitForPolicy() bool { return true }

@@ -22,7 +22,7 @@ func (g *Gateway) newDiskCache() *diskcache.Cache {
 	}
 	return diskcache.New(diskcache.Config{
 		Directory: g.config.DiskCacheDirectory, Capacity: g.config.DiskCacheBytes, QueueCapacity: g.config.MemoryBytes / diskQueueDivisor,
-		IsBlocked:     func(id blob.ID) bool { return errors.Is(g.checkBlocklist(id), errBlocked) },
+		IsBlocked:     g.isBlocked,
 		HasRevocation: g.hasRevocation, IsPublic: g.isPublic, Logger: g.config.Logger, Registerer: g.config.Registerer,
 	})
 }

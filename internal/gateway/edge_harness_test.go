@@ -46,7 +46,9 @@ type edgeGroup struct {
 	isControllerDown atomic.Bool
 	// isFirstGatewayIsolated makes Config.ReachesShards of the gateway with index 0 return false.
 	isFirstGatewayIsolated atomic.Bool
-	contentOffset          int
+	// isFirstGatewayUnconfirmed stops the renewals of that gateway's policy.
+	isFirstGatewayUnconfirmed atomic.Bool
+	contentOffset             int
 	// getCallDelay, if set, returns how long a gateway leaves a call unanswered.
 	getCallDelay atomic.Pointer[func(gatewayID string) time.Duration]
 	// rewritePart, if set, changes the replies of every gateway.
@@ -96,6 +98,13 @@ func (g *edgeGroup) addGateway(id string) {
 	agent, host := g.newAgent(vfs.NewMem(), self), g.network.NewHost(self)
 	require.NoError(g.t, agent.InstallCommittee(g.keys.Committee.Bytes()))
 	agent.ConfirmPolicy()
+	go func() {
+		for wait.Sleep(g.t.Context(), time.Second) {
+			if id != getGatewayID(0) || !g.isFirstGatewayUnconfirmed.Load() {
+				agent.RenewPolicy(time.Now())
+			}
+		}
+	}()
 	config := g.gatewayConfig
 	config.Agent, config.Authorizer, config.Issuers = agent, agent, agent
 	config.ReachesShards = func() bool { return id != getGatewayID(0) || !g.isFirstGatewayIsolated.Load() }
@@ -161,6 +170,7 @@ func (g *edgeGroup) changePolicy(change func(*membership.Policy), skippedIndexes
 	for index, member := range g.gateways {
 		if !slices.Contains(skippedIndexes, index) {
 			require.NoError(g.t, member.gateway.config.Agent.InstallPolicy(membership.SignDocument(g.keys.ClusterKey, g.policy)))
+			member.gateway.config.Agent.RenewPolicy(time.Now())
 		}
 	}
 }

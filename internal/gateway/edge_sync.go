@@ -20,13 +20,15 @@ func (g *Gateway) serveEdgeSync(ctx context.Context, call *rpc.Call) error {
 		return err
 	}
 	agent, arrivalTime := g.config.Agent, time.Now()
+	agent.WaitForPolicy()
 	ctx, cancel := context.WithTimeout(ctx, min(request.MaxHoldTime, maxSyncHoldTime))
 	defer cancel()
 	for {
 		viewChanged, policyChanged := agent.GetChangeSignal(), agent.GetPolicyChangeSignal()
 		reply := wire.EdgeSyncReply{HoldTime: time.Since(arrivalTime)}
+		reply.PolicyAge = agent.GetPolicyAge() // A renewal follows the policy that it confirms, so the age is read first.
 		current := agent.GetCommittee()
-		if current == nil || !agent.HasPolicy() {
+		if current == nil || reply.PolicyAge >= membership.MaxPolicyAge {
 			return errNoPolicy
 		}
 		_, err := agent.FindToken("")

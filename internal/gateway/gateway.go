@@ -60,8 +60,6 @@ type Config struct {
 	GetCommittee func() *committee.Committee
 	// CheckReadiness, unless nil, returns a further reason to fail /readyz.
 	CheckReadiness func() error
-	// IsPolicyOutdated, unless nil, reports whether Authorizer, Issuers and Blocklist are too old to allow a request.
-	IsPolicyOutdated func() bool
 	// ReachesShards, unless nil, reports whether f + 1 shards answer this gateway. Otherwise edges avoid it.
 	ReachesShards func() bool
 	Authorizer    Authorizer

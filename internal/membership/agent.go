@@ -68,8 +68,11 @@ type Agent struct {
 	getPollDeferral atomic.Pointer[func() time.Time]
 	expeditedEpoch  atomic.Uint64
 	pollExpedited   chan struct{}
-	// isPolicyConfirmed and isPolicySearched are set by ConfirmPolicy and EndPolicySearch.
-	isPolicyConfirmed, isPolicySearched atomic.Bool
+	// isPolicyConfirmed is set by ConfirmPolicy, and confirmation by RenewPolicy.
+	isPolicyConfirmed atomic.Bool
+	confirmation      atomic.Pointer[policyConfirmation]
+	renewalDue        chan struct{}
+	backgroundWriter  durable.BackgroundWriter
 	// contactTime is when a controller that has recovered its state last answered a poll, or nil.
 	contactTime     atomic.Pointer[time.Time]
 	leaseKey        atomic.Pointer[[32]byte]
@@ -105,6 +108,7 @@ func NewAgent(config Config) (*Agent, error) {
 		incarnation:   rand.Uint64() | 1,
 		reportDue:     make(chan struct{}, 1),
 		pollExpedited: make(chan struct{}, 1),
+		renewalDue:    make(chan struct{}, 1),
 		faultReports:  make(chan FaultReport, MaxFaultReportCount),
 		semaphore:     make(chan struct{}, 1),
 	}
@@ -263,15 +267,26 @@ func (a *Agent) getEpoch() uint64 {
 	return a.committee.Epoch
 }
 
+// writeFile is the persistFunc of a running agent. No fault of a gateway's or an edge's disk keeps it from adopting a document.
 func (a *Agent) writeFile(name string, content []byte) error {
+	if !a.config.toleratesDiskErrors() {
+		return a.replaceFile(name, content)
+	}
+	a.backgroundWriter.Write(name, func() {
+		if err := a.replaceFile(name, content); err != nil {
+			a.config.Logger.Warn("cannot persist a membership file; using it from memory", "file", name, "error", err)
+		}
+	})
+	return nil
+}
+
+func (a *Agent) replaceFile(name string, content []byte) error {
 	err := a.writeWithReserve(name, content)
 	// The data directory may have been emptied under the running process.
 	if errors.Is(err, fs.ErrNotExist) && durable.CreateDirectory(a.config.FS, a.config.Directory) == nil {
 		err = a.writeWithReserve(name, content)
 	}
-	if err != nil && a.config.toleratesDiskErrors() {
-		a.config.Logger.Warn("cannot persist a membership file; using it from memory", "file", name, "error", err)
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("persist the %s: %w", name, err)
 	}
 	return nil

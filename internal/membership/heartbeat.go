@@ -37,6 +37,9 @@ func (a *Agent) Run(ctx context.Context, getReport func() NodeReport) error {
 	// cancelled poll to mean that the process is gone.
 	var group sync.WaitGroup
 	group.Go(func() { sender.sendReports(ctx) })
+	if a.config.Self.Role == identity.RoleGateway {
+		group.Go(func() { sender.requestConfirmations(ctx) })
+	}
 	sender.pollUpdates(ctx)
 	group.Wait()
 	return nil

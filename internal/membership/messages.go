@@ -99,6 +99,8 @@ type Heartbeat struct {
 	FaultReports        []FaultReport          `cbor:"10,keyasint,omitempty"`
 	// PolicyID lets the reply's Documents.Policy be a result of PolicyHistory.GetUpdate.
 	PolicyID PolicyID `cbor:"125,keyasint,omitempty"`
+	// NeedsPolicyConfirmation, in a heartbeat that is no poll, requests HeartbeatReply.ConfirmedPolicyVersion.
+	NeedsPolicyConfirmation bool `cbor:"126,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
 	Collected *Documents `cbor:"11,keyasint,omitempty"`
 	// FillAddress is where a gateway serves fills, if it does. The controller completes an unspecified host.
@@ -155,6 +157,8 @@ type HeartbeatReply struct {
 	IsRecovering bool `cbor:"60,keyasint,omitempty"`
 	// ProvisionalRoutingState has the Epoch, IncompleteSlots and DownNodes that such a leader knows. Only gateways get it.
 	ProvisionalRoutingState *RoutingState `cbor:"61,keyasint,omitempty"`
+	// ConfirmedPolicyVersion, unless 0, is a version that no policy exceeded when the heartbeat arrived.
+	ConfirmedPolicyVersion uint64 `cbor:"126,keyasint,omitempty"`
 	// LeaseKey is the secret of package lease. Only gateways get it.
 	LeaseKey *[32]byte `cbor:"50,keyasint,omitempty"`
 }

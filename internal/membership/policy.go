@@ -94,14 +94,6 @@ func (a *Agent) InstallPolicy(signed []byte) error {
 // this process started. FindToken needs that: the persisted policy may list a revoked token.
 func (a *Agent) ConfirmPolicy() { a.isPolicyConfirmed.Store(true) }
 
-// EndPolicySearch states that the held policy is the newest among the nodes in reach.
-func (a *Agent) EndPolicySearch() { a.isPolicySearched.Store(true) }
-
-// HasPolicy reports whether IsBlocked uses a policy that is confirmed or the newest in reach.
-func (a *Agent) HasPolicy() bool {
-	return (a.isPolicyConfirmed.Load() || a.isPolicySearched.Load()) && a.policy.Load().Version > 0
-}
-
 // IsBlocked reports whether the operator has blocked the blob id.
 func (a *Agent) IsBlocked(id blob.ID) bool {
 	return a.policy.Load().Blocklist.Has(id)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,7 @@ func TestPowerLossDuringBatchedWritesLosesNothingAcknowledged(t *testing.T) {
 				require.True(t, processes[0].isDead.Load(), "the writes ended before the power loss")
 
 				s.finishScript()
+				s.advanceTime(time.Second) // The longest backoff of a dial that failed just before the restart.
 				acknowledgedCount := 0
 				for b, status := range expectedStatuses.Range {
 					require.Equal(t, status, s.reader.readBlob(b.(*blobHistory)))

@@ -263,7 +263,7 @@ func (g *gatewayHost) start() {
 			Endpoint: p.endpoint, SelfID: g.peer.ID, GetView: p.agent.GetView, IsLinkLimited: func() bool { return g.world.usesFills },
 			IsUplinkLimited: func() bool { return time.Now().Unix()%2 == 0 },
 		},
-		GetCommittee: p.agent.GetCommittee, CheckReadiness: monitor.CheckReadiness, IsPolicyOutdated: monitor.IsPolicyOutdated,
+		GetCommittee: p.agent.GetCommittee, CheckReadiness: monitor.CheckReadiness,
 	})
 	p.handler, p.revocations = handler, revocations
 	// The address is only a name in the simulated network.

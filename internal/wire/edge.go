@@ -50,6 +50,8 @@ type EdgeSyncReply struct {
 	HoldTime time.Duration `cbor:"1,keyasint,omitempty"`
 	// Policy is the result of membership.PolicyHistory.GetUpdate, if the policy is newer.
 	Policy []byte `cbor:"2,keyasint,omitempty"`
+	// PolicyAge is the gateway's membership.Agent.GetPolicyAge.
+	PolicyAge time.Duration `cbor:"6,keyasint,omitempty"`
 	// IsPolicyConfirmed means that the gateway accepts tokens.
 	IsPolicyConfirmed bool `cbor:"3,keyasint,omitempty"`
 	// LatestUnixMilli and EarliestUnixMilli are the readings of the gateway's ExpiryClock.

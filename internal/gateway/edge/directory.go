@@ -40,7 +40,7 @@ func (u *Upstream) pollDirectory(ctx context.Context) {
 		}
 		retryDelay, report.DirectoryHash = 0, directory.GetHash()
 		if u.setGateways(directory.GatewayAddresses) {
-			u.saveDirectory()
+			u.directoryWriter.Write(u.config.DirectoryPath, u.saveDirectory)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vanterra/gimbal/internal/base/durable"
 	"github.com/vanterra/gimbal/internal/base/route"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
@@ -31,7 +32,7 @@ import (
 var (
 	errRevoked       = errors.New("the edge's certificate is revoked")
 	errNoGateways    = errors.New("the edge has not received the address of any gateway")
-	errOutdatedLease = errors.New("no gateway has confirmed the blocklist within " + policyLeaseDuration.String())
+	errOutdatedLease = errors.New("no gateway has recently confirmed the blocklist")
 )
 
 // Controller is an edge's connection to the leading controller. *control.Client implements it.
@@ -70,6 +71,10 @@ type Upstream struct {
 	outageTimes [blob.MaxPartitionCount]atomic.Pointer[time.Time]
 	// deletions maps the ID of each recently deleted blob to its *deletion.
 	deletions sync.Map
+	// transfer is the sync that is receiving a large policy or committee, or nil.
+	transfer atomic.Pointer[call]
+	// directoryWriter keeps a hung disk from stopping pollDirectory.
+	directoryWriter durable.BackgroundWriter
 	// uploadWindow counts the bytes of forwarded bodies beyond one chunk per request.
 	uploadWindow *semaphore.Weighted
 }
@@ -114,7 +119,7 @@ func (u *Upstream) CheckReadiness() error {
 		return errRevoked
 	case len(u.gateways.Load().members) == 0:
 		return errNoGateways
-	case !u.HasPolicy():
+	case !u.config.Agent.HasPolicy():
 		return errOutdatedLease
 	}
 	return nil

@@ -17,15 +17,20 @@ import (
 )
 
 const (
-	// policyLeaseDuration leaves 3 s of the 10 s that a block may take to the gateways.
+	// policyLeaseDuration is the longest that one reply lets the edge serve. The age of the gateway's policy can shorten it.
 	policyLeaseDuration = 7 * time.Second
 	// Each poller asks another random gateway every syncHoldTime, so one that is cut off or paused delays no block.
 	syncPollerCount = 2
 	syncHoldTime    = time.Second
-	// syncTimeout allows for the transfer of a large committee.
-	syncTimeout      = 30 * time.Second
-	firstSyncTimeout = 2 * time.Second
-	syncRetryDelay   = 20 * time.Millisecond
+	// urgentPolicyAge shortens the hold, since the gateway may be one whose policy is no longer renewed.
+	urgentPolicyAge = 5 * time.Second
+	// syncTimeout ends a sync that receives nothing.
+	syncTimeout = 30 * time.Second
+	// An unfinished reply of over minTransferSize bytes is a transfer, which gets the link to itself. While the edge still
+	// serves, one that stalls for transferStallTimeout leaves the time to ask another gateway.
+	minTransferSize, transferStallTimeout = 4 << 10, 3 * time.Second
+	firstSyncTimeout                      = 2 * time.Second
+	syncRetryDelay                        = 20 * time.Millisecond
 )
 
 // policyLease is the latest reply to a sync.
@@ -38,11 +43,8 @@ type policyLease struct {
 
 var maxExpiryTime = time.UnixMilli(blob.NoExpiry - 1)
 
-// HasPolicy implements gateway.Blocklist. It is false until a gateway has confirmed the policy, also after a restart.
-func (u *Upstream) HasPolicy() bool {
-	lease := u.lease.Load()
-	return lease != nil && wait.GetAge(lease.startTime) < policyLeaseDuration && u.config.Agent.HasPolicy()
-}
+// WaitForPolicy implements gateway.Blocklist. It is false until a gateway has confirmed the policy, also after a restart.
+func (u *Upstream) WaitForPolicy() bool { return u.config.Agent.WaitForPolicy() }
 
 // IsBlocked implements gateway.Blocklist.
 func (u *Upstream) IsBlocked(id blob.ID) bool { return u.config.Agent.IsBlocked(id) }
@@ -68,7 +70,7 @@ func (u *Upstream) GetEarliestTime() time.Time {
 func (u *Upstream) pollDocuments(ctx context.Context) {
 	for retryDelay := time.Duration(0); wait.Sleep(ctx, retryDelay); {
 		m, _ := u.selectGateway(route.Key(rand.Uint64()), nil)
-		if m == nil {
+		if m == nil || u.transfer.Load() != nil {
 			retryDelay = syncRetryDelay
 		} else if err := u.syncDocuments(ctx, m); err != nil {
 			retryDelay = min(2*retryDelay+syncRetryDelay, syncHoldTime/4)
@@ -83,9 +85,9 @@ func (u *Upstream) syncDocuments(ctx context.Context, m *member) error {
 	agent := u.config.Agent
 	version, history := agent.GetSignedPolicy()
 	request := wire.EdgeSyncRequest{PolicyVersion: version, PolicyID: history.GetID()}
-	if u.HasPolicy() {
+	if agent.HasPolicy() {
 		request.MaxHoldTime = syncHoldTime
-		if _, err := agent.FindToken(""); errors.Is(err, membership.ErrNoPolicy) {
+		if _, err := agent.FindToken(""); errors.Is(err, membership.ErrNoPolicy) || agent.GetPolicyAge() > urgentPolicyAge {
 			request.MaxHoldTime /= 10 // A confirmation does not end the hold.
 		}
 	}
@@ -95,16 +97,27 @@ func (u *Upstream) syncDocuments(ctx context.Context, m *member) error {
 	events := make(chan event, 2)
 	c := m.startCall(rpc.Request{Method: wire.MethodEdgeSync, Class: rpc.ClassControl, Header: codec.Marshal(request)}, events, 1)
 	defer c.pending.Cancel()
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
+	defer u.transfer.CompareAndSwap(c, nil)
+	progressTime, replySize := c.sendTime, 0
 	for delay := request.MaxHoldTime + m.getAnswerTimeout(); ; delay = max(m.getAnswerTimeout(), syncHoldTime/4) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(delay):
+			if size := c.pending.GetReceivedSize(); size > replySize {
+				progressTime, replySize = time.Now(), size
+			}
+			if replySize > minTransferSize {
+				isStalled := time.Since(progressTime) > transferStallTimeout && agent.HasPolicy() || time.Since(progressTime) > syncTimeout
+				if u.transfer.CompareAndSwap(nil, c); u.transfer.Load() != c || isStalled {
+					return errors.New("the transfer has stalled, or another one is running")
+				}
+				continue
+			}
 			// A starved gateway is not silent, but must not hold up the lease either.
-			isSilent, isLate := c.checkSilence(), time.Since(c.sendTime) > 2*syncHoldTime && u.HasPolicy()
-			if other, state := u.selectGateway(0, []*route.Gateway{m.route}); other != nil && (isSilent || isLate && state == route.StateHealthy) {
+			isSilent, isLate := c.checkSilence(), time.Since(progressTime) > 2*syncHoldTime && agent.HasPolicy()
+			other, state := u.selectGateway(0, []*route.Gateway{m.route})
+			if other != nil && (isSilent || isLate && state == route.StateHealthy) || time.Since(progressTime) > syncTimeout {
 				return errors.New("the gateway has not answered")
 			}
 		case received := <-events:
@@ -129,7 +142,7 @@ func (u *Upstream) acceptSyncReply(part rpc.Part, sendTime time.Time) error {
 	if err != nil {
 		return err
 	}
-	if agent.EndPolicySearch(); reply.IsPolicyConfirmed {
+	if reply.IsPolicyConfirmed {
 		agent.ConfirmPolicy()
 	}
 	now := time.Now()
@@ -140,5 +153,6 @@ func (u *Upstream) acceptSyncReply(part rpc.Part, sendTime time.Time) error {
 	if previous := u.lease.Load(); previous == nil || lease.startTime.After(previous.startTime) {
 		u.lease.CompareAndSwap(previous, lease)
 	}
+	agent.RenewPolicy(lease.startTime.Add(-max(reply.PolicyAge, membership.MaxPolicyAge-policyLeaseDuration)))
 	return nil
 }

@@ -1,5 +1,5 @@
 // Package discovery keeps a gateway's committee and policy current through the nodes, which
-// forward both, and decides whether the gateway is ready.
+// forward both, renews the policy's age, and decides whether the gateway is ready.
 package discovery
 
 import (
@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/codec"
-	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -27,20 +25,21 @@ const (
 	maxSampleCount = 32
 
 	exchangeTimeout = 2 * time.Second
-	roundInterval   = 5 * time.Second
+	// lateExchangeTimeout applies after a round without a quorum, since the gateway's own link or cores may be the cause.
+	lateExchangeTimeout = 2 * exchangeTimeout
+	// roundInterval leaves time for a round that times out, and for the next one, within membership.MaxPolicyAge.
+	roundInterval = 2 * time.Second
 	// retryInterval follows a round that reached fewer than 2f + 1 shards.
 	retryInterval = 500 * time.Millisecond
 	// isolationDelay exceeds the time that a controller needs to report a silent node as down.
 	// With a shorter one, an outage of the nodes would first look like the isolation of every gateway.
 	isolationDelay = 20 * time.Second
-	// maxPolicyAge equals fetch.MaxResultAge, after which a gateway that reaches no node serves nothing from its cache either.
-	maxPolicyAge = 25 * time.Second
 )
 
 var (
 	errRevoked     = errors.New("the gateway's certificate is revoked")
 	errNoCommittee = errors.New("the gateway has not received a committee")
-	errNoPolicy    = errors.New("the gateway has not received the tokens and the blocklist")
+	errNoPolicy    = errors.New("the gateway has not received the current tokens and blocklist")
 	errIsolated    = errors.New("the gateway has not reached f + 1 of the shards that are reported as up")
 )
 
@@ -53,64 +52,51 @@ type Config struct {
 	Random        *rand.Rand
 }
 
-// Monitor asks the nodes for their documents in rounds. It is safe for concurrent use.
+// Monitor asks the nodes for the versions of their documents in rounds, and fetches the newer ones. It is safe for concurrent use.
 type Monitor struct {
 	config Config
 	// reachesShards is the result of the latest round, and isRoutable the verdict that follows from all rounds.
 	reachesShards, isRoutable atomic.Bool
 
-	// policyTime is the start of the latest round in which a node or a controller answered, or nil.
-	policyTime atomic.Pointer[time.Time]
-
-	firstRoundEnded, roundDue chan struct{}
+	firstRoundEnded chan struct{}
 
 	// Only Run uses the fields below.
 	hasReachedShards bool
+	// lacksQuorum and lacksWitnesses mean that the latest round reached under 2f + 1, and under f + 1, witness shards with a policy.
+	lacksQuorum, lacksWitnesses bool
+	transferTimeout             time.Duration
 	// isolatedAt is the start of the rounds that have missed shards reported as up, or zero.
 	isolatedAt time.Time
 }
 
 // NewMonitor returns a monitor whose caller must call Run.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{config: config, firstRoundEnded: make(chan struct{}), roundDue: make(chan struct{}, 1)}
+	return &Monitor{config: config, firstRoundEnded: make(chan struct{}), transferTimeout: minTransferTimeout}
 }
 
-// WaitForFirstRound returns once the agent has the newest documents among the nodes in reach, or ctx ends.
+// WaitForFirstRound returns once the agent has the newest documents among the nodes in reach, lateExchangeTimeout has passed, or ctx ends.
 func (m *Monitor) WaitForFirstRound(ctx context.Context) {
 	select {
 	case <-m.firstRoundEnded:
+	case <-time.After(lateExchangeTimeout):
 	case <-ctx.Done():
 	}
 }
 
 // CheckReadiness returns the reason why a load balancer should avoid the gateway, or nil.
-// An outage of the whole cluster is no reason: no other gateway would do better, and caches still serve.
+// An outage of the whole cluster is no reason: no other gateway would do better.
 func (m *Monitor) CheckReadiness() error {
 	switch agent := m.config.Agent; {
 	case agent.IsRevoked():
 		return errRevoked
 	case agent.GetView() == nil:
 		return errNoCommittee
-	case !agent.HasPolicy():
+	case !agent.HasPolicy() && (m.reachesShards.Load() || !agent.HasRenewedPolicy()):
 		return errNoPolicy
 	case !m.isRoutable.Load():
 		return errIsolated
 	}
 	return nil
-}
-
-// IsPolicyOutdated reports whether the gateway may have missed a block or a revocation for over maxPolicyAge. After a
-// pause or a partition, reads and writes of the nodes can succeed before the next round has ended.
-func (m *Monitor) IsPolicyOutdated() bool {
-	policyTime := m.policyTime.Load()
-	if policyTime == nil {
-		return !m.config.Agent.HasControllerContact()
-	}
-	if wait.GetAge(*policyTime) <= maxPolicyAge {
-		return false
-	}
-	wait.SendSignal(m.roundDue) // The timer of Run misses a suspension of the machine, and a step of the wall clock.
-	return true
 }
 
 // ReachesShards reports whether f + 1 shards answered the latest round.
@@ -139,178 +125,98 @@ func (m *Monitor) Run(ctx context.Context) {
 		if !m.hasReachedShards {
 			changed = m.config.Agent.GetChangeSignal()
 		}
-		delay := m.runRound(ctx)
-		if delay > 0 {
-			endFirstRound()
+		startTime := time.Now()
+		if m.runRound(ctx) {
+			continue
 		}
-		var roundDue <-chan struct{}
-		if delay == roundInterval {
-			roundDue = m.roundDue
+		endFirstRound()
+		delay := roundInterval - time.Since(startTime)
+		// Rounds that ask all nodes are not repeated early while the policy is being renewed.
+		if m.lacksQuorum && (!m.lacksWitnesses || !m.hasReachedShards || m.config.Agent.GetPolicyAge() >= roundInterval) {
+			delay = retryInterval
 		}
 		select {
 		case <-time.After(delay):
-		case <-roundDue:
+		case <-m.config.Agent.GetRenewalSignal():
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// runRound returns the delay before the next round, which is 0 if a newer committee has cut this one short.
-func (m *Monitor) runRound(ctx context.Context) time.Duration {
+// runRound returns true if the next round must follow at once, with other targets.
+func (m *Monitor) runRound(ctx context.Context) (isIncomplete bool) {
 	agent, startTime := m.config.Agent, time.Now()
-	current := agent.GetCommittee()
-	var result queryResult
-	if current != nil {
-		result = m.queryReplicas(ctx, current)
+	current, lackedQuorum := agent.GetCommittee(), m.lacksQuorum
+	replies := m.queryVersions(ctx, m.selectTargets(current), lackedQuorum)
+	renewPolicy := func() {
+		if m.getHeldDocuments().isConfirmedBy(replies) {
+			agent.RenewPolicy(startTime)
+		}
 	}
-	isReachedByPeer, hasNodeAnswer := false, result.reachedCount > 0
-	if !result.hasQuorum && !agent.HasControllerContact() && agent.GetCommittee() == current {
-		peers := m.selectOtherPeers(current)
-		m.exchangeDocuments(ctx, peers, func(target rpc.Target, reply wire.CommitteeExchange) bool {
-			isReachedByPeer = isReachedByPeer || target.Role == identity.RoleGateway && reply.ReachesShards
-			hasNodeAnswer = hasNodeAnswer || target.Role == identity.RoleNode
-			return agent.GetCommittee() != current
-		})
+	held := m.getHeldDocuments()
+	if !countWitnessVotes(held, replies).hasQuorum(held) {
+		renewPolicy()
+		m.fetchNewerDocuments(ctx, replies)
+		held = m.getHeldDocuments()
 	}
-	if hasNodeAnswer || agent.HasControllerContact() {
-		m.policyTime.Store(&startTime)
+	votes := countWitnessVotes(held, replies)
+	if m.lacksQuorum = !votes.hasQuorum(held); !m.lacksQuorum {
+		m.transferTimeout = minTransferTimeout
+		if held.policyVersion >= held.committee.PolicyVersion {
+			agent.ConfirmPolicy()
+		}
 	}
-	if agent.GetCommittee() != current {
-		return 0
+	renewPolicy()
+	if held.committee != current || current == nil {
+		return held.committee != current
 	}
-	if current == nil {
-		return retryInterval
-	}
-	if version, _ := agent.GetSignedPolicy(); result.hasQuorum && version >= current.PolicyVersion {
-		agent.ConfirmPolicy()
-	}
-	agent.EndPolicySearch()
-	isReached := result.reachedCount >= current.Params.GetDecodeThreshold()
+	threshold := current.Params.GetDecodeThreshold()
+	m.lacksWitnesses = votes.currentCount+votes.newerCount < threshold
+	isReachedByPeer := slices.ContainsFunc(replies, func(reply versionReply) bool {
+		return reply.target.Role == identity.RoleGateway && reply.reachesShards
+	})
 	// A gateway that has reached nobody since its start has no cache to serve, even if the whole cluster is down.
 	isUnconfirmed := !m.hasReachedShards && !agent.HasControllerContact()
-	isRejected := result.rejectedCount >= current.Params.GetDecodeThreshold()
-	m.recordReachability(isReached, isUnconfirmed || isRejected || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
-	if !result.hasQuorum {
-		return retryInterval
-	}
-	return roundInterval
+	m.recordReachability(votes.reachedCount >= threshold,
+		isUnconfirmed || votes.rejectedCount >= threshold || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
+	return m.lacksQuorum && !lackedQuorum
 }
 
-// queryResult is what the owners of checkpointPartition answered.
-type queryResult struct {
-	reachedCount int
-	// rejectedCount is the number of shards whose owners run, but reject this gateway's connections.
-	rejectedCount int
-	// hasQuorum means that 2f + 1 shards are in the queried epoch, and have a policy but no newer one.
-	hasQuorum bool
-}
-
-func (m *Monitor) queryReplicas(ctx context.Context, current *committee.Committee) (result queryResult) {
-	var targets []rpc.Target
-	for _, member := range current.Members {
-		if current.GetOwnedPartitions(member.ID).Has(checkpointPartition) {
-			targets = append(targets, wire.GetTarget(member))
-		}
-	}
-	voteCount := 0
-	countShards := func(target rpc.Target) int {
-		return current.GetOwnedShards(committee.NodeID(target.ID), checkpointPartition).Count()
-	}
-	rejectingTargets := m.exchangeDocuments(ctx, targets, func(target rpc.Target, reply wire.CommitteeExchange) bool {
-		shardCount := countShards(target)
-		result.reachedCount += shardCount
-		version, _ := m.config.Agent.GetSignedPolicy()
-		// A node without a policy may have lost the newest one.
-		claimed := reply.PolicyVersion
-		if reply.Epoch == current.Epoch && claimed != nil && 0 < *claimed && *claimed <= version {
-			voteCount += shardCount
-		}
-		result.hasQuorum = voteCount >= current.Params.GetQuorum()
-		return result.hasQuorum || m.config.Agent.GetCommittee() != current
-	})
-	for _, target := range rejectingTargets {
-		result.rejectedCount += countShards(target)
-	}
-	return result
-}
-
-// selectOtherPeers returns the seeds, and samples of the nodes that are not checkpoint replicas and of the gateways.
-func (m *Monitor) selectOtherPeers(current *committee.Committee) []rpc.Target {
-	var seeds, nodes, gateways []rpc.Target
+// selectTargets returns the witnesses. Without their quorum and a controller, it adds the seeds, and samples of the
+// gateways and of the other nodes. Without f + 1 witness shards it adds all nodes, since the policy then needs another partition.
+func (m *Monitor) selectTargets(current *committee.Committee) []rpc.Target {
+	var seeds, witnesses, nodes, gateways []rpc.Target
 	for _, address := range m.config.SeedAddresses {
 		seeds = append(seeds, rpc.Target{Role: identity.RoleNode, Address: address})
 	}
 	if current == nil {
 		return seeds
 	}
+	agent := m.config.Agent
+	isSearching := m.lacksWitnesses || m.lacksQuorum && !agent.HasControllerContact()
 	for _, member := range current.Members {
-		if !current.GetOwnedPartitions(member.ID).Has(checkpointPartition) {
+		if current.GetOwnedPartitions(member.ID).Has(checkpointPartition) {
+			witnesses = append(witnesses, wire.GetTarget(member))
+		} else if isSearching {
 			nodes = append(nodes, wire.GetTarget(member))
 		}
 	}
-	for id, address := range m.config.Agent.GetView().RoutingState.FillAddresses {
+	if !isSearching {
+		return witnesses
+	}
+	if !m.lacksWitnesses {
+		nodes = m.sampleTargets(nodes)
+	}
+	for id, address := range agent.GetView().RoutingState.FillAddresses {
 		gateways = append(gateways, rpc.Target{Role: identity.RoleGateway, ID: id, Address: address})
 	}
-	return slices.Concat(seeds, m.sampleTargets(nodes), m.sampleTargets(gateways))
+	return slices.Concat(witnesses, seeds, nodes, m.sampleTargets(gateways))
 }
 
 func (m *Monitor) sampleTargets(targets []rpc.Target) []rpc.Target {
 	m.config.Random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 	return targets[:min(len(targets), maxSampleCount)]
-}
-
-// exchangeDocuments asks all targets at once. It installs the newer documents of each reply and then passes it
-// to isDone, one reply at a time, until that returns true, every call has ended or exchangeTimeout has passed.
-// It returns the targets that had rejected the connection by then.
-func (m *Monitor) exchangeDocuments(
-	ctx context.Context, targets []rpc.Target, isDone func(rpc.Target, wire.CommitteeExchange) bool,
-) (rejectingTargets []rpc.Target) {
-	agent := m.config.Agent
-	version, history := agent.GetSignedPolicy()
-	header := wire.CommitteeExchange{PolicyVersion: &version, PolicyID: history.GetID()}
-	if current := agent.GetCommittee(); current != nil {
-		header.Epoch = current.Epoch
-	}
-	request := rpc.Request{Method: wire.MethodExchangeCommittee, Class: rpc.ClassRead, Header: codec.Marshal(header)}
-
-	type answer struct {
-		target rpc.Target
-		part   rpc.Part
-		err    error
-	}
-	answers := make(chan answer, len(targets))
-	var group sync.WaitGroup
-	defer group.Wait()
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	for _, target := range targets {
-		group.Go(func() {
-			part, err := m.config.Endpoint.Call(ctx, target, request)
-			answers <- answer{target, part, err}
-		})
-	}
-	for range targets {
-		var reply wire.CommitteeExchange
-		received := <-answers
-		if errors.Is(received.err, rpc.ErrRejected) {
-			rejectingTargets = append(rejectingTargets, received.target)
-		}
-		if received.err != nil || codec.Unmarshal(received.part.Header, &reply) != nil {
-			continue
-		}
-		// An invalid document is not adopted, so its sender's epoch or version stays above the held one.
-		if version, _ := agent.GetSignedPolicy(); reply.PolicyVersion != nil && *reply.PolicyVersion > version {
-			_ = agent.InstallPolicy(reply.Policy)
-		}
-		if len(received.part.Payload) > 0 {
-			_ = agent.InstallCommittee(received.part.Payload)
-		}
-		if isDone(received.target, reply) {
-			break
-		}
-	}
-	return rejectingTargets
 }
 
 // areShardsUp reports whether the routing state of view lists f + 1 shards of checkpointPartition as up.

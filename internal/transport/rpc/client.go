@@ -32,7 +32,8 @@ type PendingCall struct {
 
 	// The connection's mutex guards the fields below.
 	outbox         outbox
-	incompleteSize int       // this call's share of clientConnection.incompleteSize
+	incompleteSize int // this call's share of clientConnection.incompleteSize
+	receivedSize   int
 	isDelivering   bool      // OnPart is running, so the reader calls OnDone
 	sentTime       time.Time // connection.sendTime after the last byte of the request
 	isDone         bool
@@ -74,6 +75,16 @@ func (p *PendingCall) Cancel() {
 	if p.client != nil {
 		p.client.abortCall(p, context.Canceled)
 	}
+}
+
+// GetReceivedSize returns the bytes in the frames of the reply that have begun to arrive.
+func (p *PendingCall) GetReceivedSize() int {
+	if p.client == nil {
+		return 0
+	}
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	return p.receivedSize
 }
 
 // Call performs a call whose reply has at most one part.
@@ -218,8 +229,10 @@ func (c *clientConnection) handleFrame(reader *frameReader, f *frame) error {
 	c.hasAnswered = true
 	c.mutex.Lock()
 	call := c.calls[f.callID]
-	if call != nil && f.kind == framePart {
-		c.setIncompleteSize(call, f.headerSize+f.payloadSize)
+	if call != nil {
+		if call.receivedSize += f.bodySize; f.kind == framePart {
+			c.setIncompleteSize(call, f.headerSize+f.payloadSize)
+		}
 	}
 	isOverLimit := c.incompleteSize > maxIncompleteSize
 	c.mutex.Unlock()
