@@ -1,13 +1,19 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/signedtoken"
 )
 
-// MaxIssuerCount limits the issuers of signed tokens.
-const MaxIssuerCount = 1_000
+const (
+	// MaxIssuerCount limits the issuers of signed tokens.
+	MaxIssuerCount = 1_000
+	// maxRevokedIssuerCount refuses further issuers, so that no revocation needs to be refused or forgotten.
+	maxRevokedIssuerCount = 100_000
+)
 
 // addIssuer adds issuer to the Issuers of policy, which must not be shared. Repeating an addition succeeds.
 func addIssuer(policy *membership.Policy, issuer membership.Issuer, current *committee.Committee) error {
@@ -30,8 +36,10 @@ func addIssuer(policy *membership.Policy, issuer membership.Issuer, current *com
 		return nil
 	case isKnown:
 		return newInvalidError("an issuer named %q exists, with another key or owner", issuer.Name)
-	case len(policy.Issuers) >= MaxIssuerCount:
-		return newInvalidError("the limit is %d issuers", MaxIssuerCount)
+	case slices.Contains(policy.RevokedIssuers, issuer.GetFingerprint()):
+		return newInvalidError("issuer %q was revoked with this key, and its tokens would be valid again: use another name or key", issuer.Name)
+	case len(policy.Issuers) >= MaxIssuerCount || len(policy.RevokedIssuers) >= maxRevokedIssuerCount:
+		return newInvalidError("the limits are %d issuers and %d revoked ones", MaxIssuerCount, maxRevokedIssuerCount)
 	}
 	allocateMap(&policy.Issuers)
 	policy.Issuers[issuer.Name] = issuer

@@ -191,7 +191,10 @@ func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Pol
 	})
 	policy.Issuers = maps.Clone(policy.Issuers)
 	for _, name := range change.RevokeIssuers {
-		delete(policy.Issuers, name)
+		if issuer, isKnown := policy.Issuers[name]; isKnown {
+			policy.RevokedIssuers = append(slices.Clip(policy.RevokedIssuers), issuer.GetFingerprint())
+			delete(policy.Issuers, name)
+		}
 	}
 	return policy
 }
@@ -242,7 +245,7 @@ func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error
 	hasReplicas := w.countVotesLocked(w.checkpointReplicas, (*session).isIntact).exceedsOneThird()
 	isStalled := w.isStalledLocked()
 	w.mutex.Unlock()
-	now := w.editor.getUnixMilli()
+	now := w.editor.getRestrictionTime(next.policy.Version)
 	switch {
 	case !isStalled:
 		return fmt.Errorf("%w: it is still collecting the state from the nodes", ErrUnavailable)
@@ -250,9 +253,6 @@ func (w *policyWriter) restrictPolicy(next *snapshot, change PolicyChange) error
 		return fmt.Errorf("%w: it has not heard from a third of the nodes", ErrUnavailable)
 	case !change.removesAccess():
 		return nil
-	case next.policy.Version >= now:
-		// The version of an unknown successor may then be an increment too.
-		return fmt.Errorf("%w: it has not heard from two thirds of the nodes, and its clock is behind the policy's", ErrUnavailable)
 	}
 	for _, id := range change.Block {
 		next.Restrictions.addBlock(id, now)

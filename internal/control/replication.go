@@ -92,11 +92,14 @@ func (r *replication) canStoreReservationLocked(isUp func(*session) bool) bool {
 }
 
 // isEpochFinalLocked reports whether a leader that recovers from the checkpoint replicas would find the current committee, or
-// too few of them are up to store it. Until then, that leader would sign the committee's revocations again in a
+// too few are up and all of those with a working disk store it. Until then, that leader would sign the committee's revocations again in a
 // later epoch, which voids a certificate that was issued in this one.
 func (r *replication) isEpochFinalLocked() bool {
+	isAwaited := func(s *session) bool {
+		return s.isUp() && s.epoch < r.current.getEpoch() && s.report.Disk != membership.DiskFailed && s.report.Disk != membership.DiskFull
+	}
 	return r.checkpointed != nil && r.checkpointed.committee == r.current.committee ||
-		!r.countVotesLocked(r.checkpointReplicas, (*session).isUp).isQuorum()
+		!r.countVotesLocked(r.checkpointReplicas, (*session).isUp).isQuorum() && r.countSessionVotesLocked(r.checkpointReplicas, isAwaited).count == 0
 }
 
 // storesRestrictionsLocked reports whether node gets the policy and the checkpoint of a leader that has not recovered.

@@ -13,8 +13,39 @@ import (
 // so a newer policy replaces that one. The restrictions are therefore in the checkpoint too, which the checkpoint replicas store:
 // every later leader merges them, and applies each to the policies that precede it.
 
+const (
+	// The bits of a version from generationSize up count the restrictions that found a policy ahead of the clock.
+	generationSize = 1 << 44
+	// A version that is over maxVersionLead ahead of the clock advances by versionStride, which exceeds the increments of an outage.
+	maxVersionLead, versionStride = 1000, 1 << 15
+)
+
+// getVersionTime returns the present Unix milliseconds in the generation of version.
+func (e *stateEditor) getVersionTime(version uint64) uint64 {
+	return version - version%generationSize + e.getUnixMilli()
+}
+
+// getNextVersion returns the ordinary version that follows version.
+func (e *stateEditor) getNextVersion(version uint64) uint64 {
+	now := e.getVersionTime(version)
+	if version > now+maxVersionLead {
+		return version + versionStride
+	}
+	return max(version+1, now)
+}
+
+// getRestrictionTime returns a time that follows the policy with version, and its unknown successors. After a clock was ahead, only
+// the next generation does. The recovery then moves the policy there, so that its versions follow the clock again.
+func (e *stateEditor) getRestrictionTime(version uint64) uint64 {
+	now := e.getVersionTime(version)
+	if version >= now {
+		return now + generationSize
+	}
+	return now
+}
+
 // restrictions are the blocks and revocations that leaders have accepted before their recovery, each with its
-// time in Unix milliseconds. A policy of at least that version includes it, or has undone it.
+// time from getRestrictionTime. A policy of at least that version includes it, or has undone it.
 type restrictions struct {
 	// UnixMilli is the time of the latest one.
 	UnixMilli      uint64             `cbor:"1,keyasint"`

@@ -15,7 +15,7 @@ func (e *stateEditor) getUnixMilli() uint64 { return uint64(max(0, e.config.Now(
 // replacePolicy signs policy with a new version.
 func (e *stateEditor) replacePolicy(next *snapshot, policy membership.Policy) {
 	// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
-	policy.Version = max(next.policy.Version+1, e.getUnixMilli(), next.Restrictions.UnixMilli)
+	policy.Version = max(e.getNextVersion(next.policy.Version), next.Restrictions.UnixMilli)
 	next.setPolicy(policy, e.config.ClusterKey)
 }
 

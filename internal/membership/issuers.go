@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -23,6 +25,12 @@ type Issuer struct {
 // HasSameRights reports whether both issuers accept the same tokens.
 func (i Issuer) HasSameRights(other Issuer) bool {
 	return i.Name == other.Name && i.PublicKey == other.PublicKey && i.Owner == other.Owner
+}
+
+// GetFingerprint identifies the name and the key, which together decide whether a token is the issuer's.
+func (i Issuer) GetFingerprint() uint64 {
+	hash := sha256.Sum256([]byte(i.Name + "\x00" + i.PublicKey))
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // FindIssuer returns the issuer of that name, ErrUnknownIssuer or ErrNoPolicy. It takes no lock.

@@ -28,6 +28,8 @@ type Policy struct {
 	Edges map[string]Edge `cbor:"35,keyasint,omitempty"`
 	// Issuers holds the keys of signed tokens by name, from format 3 on.
 	Issuers map[string]Issuer `cbor:"70,keyasint,omitempty"`
+	// RevokedIssuers holds the Issuer.GetFingerprint of every revoked issuer. It only grows.
+	RevokedIssuers []uint64 `cbor:"71,keyasint,omitempty"`
 	// Layout may be LayoutLean from format 3 on.
 	Layout StorageLayout `cbor:"95,keyasint,omitempty"`
 	// HasLayoutChanged means that pairs may have been stored in another layout.

@@ -87,9 +87,10 @@ func GetClusterID(clusterKey ed25519.PublicKey) string {
 }
 
 // ValidateOwner returns an error unless a token may act for owner. The owner "/" is reserved for internal records.
+// encoding/json turns every unpaired surrogate and invalid byte into U+FFFD, so that character would merge different owners.
 func ValidateOwner(owner string) error {
-	if owner == "" || owner == "/" || len(owner) > blob.MaxOwnerSize || !utf8.ValidString(owner) || strings.ContainsFunc(owner, unicode.IsControl) {
-		return fmt.Errorf(`the owner is %.40q, expected 1 to %d bytes of UTF-8 without control characters, other than "/"`, owner, blob.MaxOwnerSize)
+	if owner == "" || owner == "/" || len(owner) > blob.MaxOwnerSize || strings.ContainsRune(owner, utf8.RuneError) || strings.ContainsFunc(owner, unicode.IsControl) {
+		return fmt.Errorf(`the owner is %.40q, expected 1 to %d bytes of UTF-8 without control characters or U+FFFD, other than "/"`, owner, blob.MaxOwnerSize)
 	}
 	return nil
 }

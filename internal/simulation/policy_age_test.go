@@ -82,7 +82,7 @@ func TestLateConfirmationDelaysARequestInsteadOfRefusingIt(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		s.stopController()
 		s.refuseMessages(func(m message) bool { return m.from == "g1" && m.method == wire.MethodExchangeCommittee })
-		s.advanceTime(30 * time.Second)
+		s.advanceTime(time.Minute)
 		s.clearFilter()
 		require.Equal(t, http.StatusOK, s.reader.getStatus("/v1/token", token))
 	})
