@@ -68,6 +68,9 @@ func (c *fetchBackupCommand) Run(ctx context.Context, g *globals) error {
 		for _, listed := range backups {
 			fmt.Println(listed.GetName())
 		}
+		if err == nil && len(backups) == 0 {
+			return noBackupError{}
+		}
 		return err
 	}
 	// These checks precede the listing, which may take long.

@@ -75,8 +75,17 @@ func (l *localCluster) lockCatalog(mode int) error {
 	return err
 }
 
-// replaceToken revokes the service token of gateway, unless that has been done, and puts a new one in its file.
-func (l *localCluster) replaceToken(ctx context.Context, gateway client.Config) error {
+// isOperatorToken reports whether the token called name is not one that gimbal up or replaceToken has created.
+func isOperatorToken(name string) bool { return !strings.HasPrefix(name, s3settings.TokenNamePrefix) }
+
+// replaceToken revokes the tokens called lostNames, and that of gateway unless that has been done. It then puts a new one in
+// its file, so a gateway that accepts this one knows of the revocations.
+func (l *localCluster) replaceToken(ctx context.Context, gateway client.Config, lostNames []string) error {
+	for _, name := range lostNames {
+		if _, err := l.runTokenCommand(ctx, "revoke", name); err != nil {
+			return err
+		}
+	}
 	current, err := client.New(gateway)
 	if err != nil {
 		return err
@@ -89,7 +98,7 @@ func (l *localCluster) replaceToken(ctx context.Context, gateway client.Config) 
 	if err != nil && !errors.Is(err, client.ErrUnauthorized) {
 		return err
 	}
-	secret, err := l.runTokenCommand(ctx, "create", "gimbal-s3-"+strings.ToLower(rand.Text()[:8]), "--s3-service")
+	secret, err := l.runTokenCommand(ctx, "create", s3settings.TokenNamePrefix+strings.ToLower(rand.Text()[:8]), "--s3-service")
 	if err != nil {
 		return err
 	}

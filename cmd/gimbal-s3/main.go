@@ -36,7 +36,15 @@ type commandLine struct {
 	FinishRestore   finishRestoreCommand   `cmd:"" help:"Make a restored catalog agree with the cluster. Run it before serve."`
 	Prune           pruneCommand           `cmd:"" help:"Find the content that has no key, as after a failed write, and keep it as orphans."`
 	Orphans         orphansCommand         `cmd:"" help:"List or delete the content that a restore or prune has found without a key."`
-	Version         kong.VersionFlag       `env:"-" help:"Print the version."`
+	Version         versionCommand         `cmd:"" help:"Print the version."`
+	VersionFlag     kong.VersionFlag       `name:"version" env:"-" help:"Print the version."`
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(command *kong.Context) error {
+	_, err := fmt.Println(command.Model.Vars()["version"])
+	return err
 }
 
 type gatewayFlags struct {
@@ -60,6 +68,8 @@ func (g *globals) getLocation() string {
 	return cmp.Or(g.Catalog, filepath.Join(g.Directory, "catalog.db"))
 }
 
+var errUnmigratedCatalog = errors.New("this release has not served the catalog yet, and migrates it only in serve, once a gateway has accepted its token")
+
 // openCatalog opens an existing catalog. It migrates one of 81d8f49, whose instances then cannot write, only if mayMigrate is set.
 func (g *globals) openCatalog(ctx context.Context, mayMigrate bool) (*catalog.Catalog, error) {
 	keys, err := g.openKeys(ctx, false)
@@ -70,9 +80,22 @@ func (g *globals) openCatalog(ctx context.Context, mayMigrate bool) (*catalog.Ca
 	if isLegacy, err := keys.HasLegacySchema(ctx); err != nil {
 		return nil, err
 	} else if isLegacy && !mayMigrate {
-		return nil, errors.New("this release has not served the catalog yet, and migrates it only in serve, once a gateway has accepted its token")
+		return nil, errUnmigratedCatalog
 	}
 	return catalog.Open(ctx, g.getLocation())
+}
+
+// checkMigrated returns errUnmigratedCatalog if openCatalog would change the schema.
+func (g *globals) checkMigrated(ctx context.Context) error {
+	keys, err := g.openKeys(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer keys.Close()
+	if isPending, err := keys.HasPendingMigrations(ctx); !isPending || err != nil {
+		return err
+	}
+	return errUnmigratedCatalog
 }
 
 // openKeys is catalog.OpenKeys. It creates a missing catalog only if mayCreate is set.

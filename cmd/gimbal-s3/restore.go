@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -72,31 +73,81 @@ func (c *finishRestoreCommand) Run(ctx context.Context, g *globals) error {
 	if err := catalog.CheckExists(ctx, g.getLocation()); err != nil {
 		return fmt.Errorf("%w: check --dir and --catalog, or run \"gimbal-s3 fetch-backup\" first", err)
 	}
-	restored, err := catalog.OpenBackup(ctx, g.getLocation())
-	if err != nil {
-		return err
-	}
-	defer restored.Close()
-	return c.finishRestore(ctx, g, restored, local)
+	return c.finishRestore(ctx, g, local)
 }
 
-func (c *finishRestoreCommand) finishRestore(ctx context.Context, g *globals, restored *catalog.Catalog, local *localCluster) error {
-	if local != nil && !c.IsDryRun {
+// finishRestore replaces the service tokens of local, unless that is nil.
+func (c *finishRestoreCommand) finishRestore(ctx context.Context, g *globals, local *localCluster) error {
+	if local == nil || c.IsDryRun {
+		return c.attemptRestore(ctx, g, local)
+	}
+	if err := local.lockCatalog(syscall.LOCK_EX); err != nil {
+		return err
+	}
+	// Only the cluster's records name the tokens whose file has been lost.
+	for lostNames := []string(nil); ; {
 		current, err := c.getServiceConfig(local)
 		if err == nil {
-			err = local.lockCatalog(syscall.LOCK_EX)
+			err = local.replaceToken(ctx, current, lostNames)
 		}
 		if err == nil {
-			err = local.replaceToken(ctx, current)
+			err = c.attemptRestore(ctx, g, local)
 		}
-		if err != nil {
+		refusal, _ := errors.AsType[*restore.UnrevokedTokensError](err)
+		if refusal == nil || lostNames != nil || slices.ContainsFunc(refusal.Names, isOperatorToken) {
 			return err
 		}
+		lostNames = refusal.Names
 	}
+}
+
+// attemptRestore opens the catalog, which may migrate it, only once a gateway has accepted the service token.
+func (c *finishRestoreCommand) attemptRestore(ctx context.Context, g *globals, local *localCluster) error {
 	service, err := c.newServiceClient(ctx, local)
 	if err != nil {
 		return err
 	}
+	defer service.Close()
+	var restored *catalog.Catalog
+	if !c.IsDryRun {
+		restored, err = catalog.OpenBackup(ctx, g.getLocation())
+	} else if restored, err = catalog.OpenForDryRun(ctx, g.getLocation()); errors.Is(err, catalog.ErrLegacySchema) {
+		return c.runDryRunOnCopy(ctx, g, service)
+	}
+	if err != nil {
+		return err
+	}
+	defer restored.Close()
+	return c.compareWithCluster(ctx, g, restored, service)
+}
+
+// runDryRunOnCopy migrates a temporary copy of a catalog of 81d8f49.
+func (c *finishRestoreCommand) runDryRunOnCopy(ctx context.Context, g *globals, service *client.Client) error {
+	if catalog.IsURL(g.getLocation()) {
+		return fmt.Errorf("%w, which a dry run cannot read in PostgreSQL without migrating it for good", catalog.ErrLegacySchema)
+	}
+	directory, err := os.MkdirTemp(filepath.Dir(g.getLocation()), "dry-run-*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	source, err := g.openKeys(ctx, false)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, "catalog.db")
+	if err := errors.Join(source.WriteBackup(ctx, path), source.Close()); err != nil {
+		return err
+	}
+	copied, err := catalog.Open(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer copied.Close()
+	return c.compareWithCluster(ctx, g, copied, service)
+}
+
+func (c *finishRestoreCommand) compareWithCluster(ctx context.Context, g *globals, restored *catalog.Catalog, service *client.Client) error {
 	config, err := c.getComparisonConfig(g, restored, service)
 	if err != nil {
 		return err
@@ -132,6 +183,11 @@ func (c *pruneCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	defer local.close()
+	if c.IsDryRun {
+		if err := g.checkMigrated(ctx); err != nil {
+			return err
+		}
+	}
 	source, err := g.openCatalog(ctx, false)
 	if err != nil {
 		return err

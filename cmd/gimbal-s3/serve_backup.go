@@ -59,7 +59,7 @@ func (c *serveCommand) prepareLocalCatalog(ctx context.Context, g *globals, serv
 	isBackup, err := served.IsBackup(ctx)
 	if isBackup {
 		command := finishRestoreCommand{comparisonFlags: comparisonFlags{serviceFlags: c.serviceFlags}}
-		err = command.finishRestore(ctx, g, served, local)
+		err = command.finishRestore(ctx, g, local)
 	}
 	if err == nil {
 		err = local.lockCatalog(syscall.LOCK_SH)

@@ -100,7 +100,9 @@ func (c *Cluster) StartS3(ctx context.Context, executable, listen, gatewayListen
 		return expectStatus(ctx, client, getURL(address)+"/_healthz", "", http.StatusOK)
 	})
 	if err == nil && !c.s3.IsRunning() {
-		return c.s3.getExitError()
+		// The remedy, such as the revocation of a token, may need the cluster.
+		c.logger.Warn("S3 is not started, because gimbal-s3 has exited", "error", c.s3.getExitError())
+		c.s3 = nil
 	}
 	return err
 }

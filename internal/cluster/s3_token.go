@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/vanterra/gimbal/internal/cluster/s3settings"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -52,7 +53,7 @@ func (c *Cluster) provideS3Token(ctx context.Context, path string, gatewayURLs [
 
 // addS3Token waits for format 3, which the cluster of an earlier release activates after its start.
 func (c *Cluster) addS3Token(ctx context.Context, secret string) error {
-	token := &control.NewToken{Name: s3Executable + "-" + strings.ToLower(rand.Text()[:8]), Hash: membership.HashToken(secret), IsS3Service: true}
+	token := &control.NewToken{Name: s3settings.TokenNamePrefix + strings.ToLower(rand.Text()[:8]), Hash: membership.HashToken(secret), IsS3Service: true}
 	return c.waitUntil(ctx, func() error {
 		_, err := c.Admin.ChangePolicy(ctx, control.PolicyChange{AddToken: token})
 		return err

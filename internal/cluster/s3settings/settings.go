@@ -19,3 +19,6 @@ type Settings struct {
 
 // NoBackupExitCode is that of gimbal-s3 fetch-backup if the cluster has no backup.
 const NoBackupExitCode = 3
+
+// TokenNamePrefix starts the name of each token that has been in the file at TokenPath.
+const TokenNamePrefix = "gimbal-s3-"

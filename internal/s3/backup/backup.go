@@ -18,7 +18,7 @@ import (
 
 const (
 	timeLayout = "2006-01-02T15:04:05.000Z"
-	// lastPartSuffix follows the index of the last part, which is stored after all others.
+	// lastPartSuffix follows the index of the last part, which holds none of the copy and is stored after all others.
 	lastPartSuffix = "-last"
 )
 
@@ -70,14 +70,32 @@ func groupParts(references []catalog.Reference) []*Backup {
 
 // ListBackups returns the complete backups of all catalogs in the cluster, the oldest first.
 func ListBackups(ctx context.Context, service *client.Client) ([]*Backup, error) {
-	var records []catalog.Reference
+	var records []client.ListedReference
 	err := service.ListReferences(ctx, func(page []client.ListedReference) error {
 		for _, listed := range page {
 			if listed.IsLive && listed.Owner == catalog.RecordOwner {
-				records = append(records, catalog.Reference{Name: listed.Reference, BlobID: listed.ID, Owner: listed.Owner})
+				records = append(records, listed)
 			}
 		}
 		return nil
 	})
-	return slices.DeleteFunc(groupParts(records), func(backup *Backup) bool { return !backup.IsComplete() }), err
+	return selectCompleteBackups(records), err
+}
+
+// selectCompleteBackups also accepts a backup whose marker is missing, if a short part shows its end. The markers of d74b435e
+// refer to the empty blob, which a takedown of any empty file deletes.
+func selectCompleteBackups(records []client.ListedReference) []*Backup {
+	var parts []catalog.Reference
+	sizes := map[string]int64{}
+	for _, listed := range records {
+		parts, sizes[listed.Reference] = append(parts, catalog.Reference{Name: listed.Reference, BlobID: listed.ID, Owner: listed.Owner}), listed.Size
+	}
+	backups := groupParts(parts)
+	for _, backup := range backups {
+		markerIndex := len(backup.Parts)
+		if last, isKnown := backup.Parts[markerIndex-1]; backup.partCount == 0 && isKnown && sizes[last.Name] < partSize {
+			backup.Parts[markerIndex], backup.partCount = catalog.Reference{}, markerIndex+1
+		}
+	}
+	return slices.DeleteFunc(backups, func(backup *Backup) bool { return !backup.IsComplete() })
 }

@@ -55,7 +55,7 @@ func (b *Backup) FetchCatalog(ctx context.Context, service *client.Client, keys 
 }
 
 func (b *Backup) downloadParts(ctx context.Context, cluster *client.Client, destination io.Writer) error {
-	for index := range b.partCount {
+	for index := range b.partCount - 1 { // The last part is only a marker.
 		if _, err := cluster.Copy(ctx, b.Parts[index].BlobID, destination, client.WithVisibility(client.Private)); err != nil {
 			return err
 		}

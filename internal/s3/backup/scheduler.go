@@ -76,7 +76,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		startTime := time.Now()
 		// The deletion also follows a failure, whose parts may be what fills the cluster.
-		err := errors.Join(s.storeChanges(ctx), s.deleteOldBackups(ctx))
+		err := errors.Join(s.checkNewestBackup(ctx), s.storeChanges(ctx), s.deleteOldBackups(ctx))
 		if err == nil {
 			delay = max(s.config.Interval, pauseFactor*time.Since(startTime))
 			s.isFailing.Set(0)
@@ -90,6 +90,11 @@ func (s *Scheduler) Run(ctx context.Context) {
 
 func (s *Scheduler) storeChanges(ctx context.Context) error {
 	startTime := time.Now()
+	lock, err := s.config.Catalog.LockBackups(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	version, err := s.config.Catalog.ComputeVersion(ctx)
 	if err != nil || version == s.storedVersion {
 		return err
@@ -115,7 +120,35 @@ func (s *Scheduler) storeChanges(ctx context.Context) error {
 	return nil
 }
 
+// checkNewestBackup makes the newest backup count as incomplete, and another one due, if the cluster has lost a part of it.
+func (s *Scheduler) checkNewestBackup(ctx context.Context) error {
+	parts, err := s.config.Catalog.ListBackupParts(ctx)
+	if err != nil {
+		return err
+	}
+	backups := slices.DeleteFunc(groupParts(parts), func(backup *Backup) bool { return !backup.IsComplete() })
+	if len(backups) == 0 {
+		return nil
+	}
+	newest := backups[len(backups)-1]
+	for index := range newest.partCount - 1 {
+		if isLive, err := refsync.NewCluster(s.config.Service).IsReferenceLive(ctx, newest.Parts[index]); err != nil {
+			return err
+		} else if !isLive {
+			s.storedVersion = [sha256.Size]byte{}
+			return s.config.Catalog.DeleteBackupPart(ctx, newest.Parts[index])
+		}
+	}
+	return nil
+}
+
+// deleteOldBackups holds the lock, since the backup that another instance is storing is incomplete too.
 func (s *Scheduler) deleteOldBackups(ctx context.Context) error {
+	lock, err := s.config.Catalog.LockBackups(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	parts, err := s.config.Catalog.ListBackupParts(ctx)
 	if err != nil {
 		return err

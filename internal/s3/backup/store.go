@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"os"
@@ -21,8 +22,8 @@ const partSize = 32 << 20
 
 // storeBackup copies the catalog into the cluster, as the backup of creationTime.
 func (s *Scheduler) storeBackup(ctx context.Context, creationTime time.Time) error {
-	// The name is fixed, so that each backup removes the copy that a crash has left.
-	directory := filepath.Join(s.config.Directory, "backup.tmp")
+	// The name is fixed, so that each backup removes the copy that a crash has left. The caller holds the catalog's lock.
+	directory := filepath.Join(s.config.Directory, "backup-"+s.config.Catalog.GetID()+".tmp")
 	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
 		return err
 	}
@@ -57,8 +58,9 @@ func encodeCatalog(destination io.Writer, source io.Reader, keys []age.Recipient
 	return errors.Join(compressor.Close(), encryptor.Close())
 }
 
-// storeParts adds each part to the catalog before it stores it, so that a failure leaks no content. The last part is empty,
-// and is added afterwards, because it makes the backup count as complete.
+// storeParts adds each part to the catalog before it stores it, so that a failure leaks no content. The last part is only a
+// marker, and is added afterwards, because it makes the backup count as complete. Its content is random, so that no takedown of
+// another owner's blob removes it.
 func (s *Scheduler) storeParts(ctx context.Context, backup *Backup, encoded io.Reader) error {
 	var content bytes.Buffer
 	for index := 0; ; index++ {
@@ -68,7 +70,7 @@ func (s *Scheduler) storeParts(ctx context.Context, backup *Backup, encoded io.R
 			return err
 		} else if size == 0 {
 			part := catalog.Reference{Name: backup.formatPartName(index, true)}
-			certificate, err := s.cluster.PutBytes(ctx, nil, client.WithReference(part.Name), client.WithVisibility(client.Private))
+			certificate, err := s.cluster.PutBytes(ctx, []byte(rand.Text()), client.WithReference(part.Name), client.WithVisibility(client.Private))
 			if err != nil {
 				return err
 			}

@@ -1,16 +1,23 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"database/sql"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/base/filelock"
 )
 
 // WriteBackup copies an SQLite catalog to a new file at path, while it stays in use. The copy has IsBackup.
@@ -29,7 +36,14 @@ func (c *Catalog) WriteBackup(ctx context.Context, path string) error {
 }
 
 func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
-	if _, err := c.reader.ExecContext(ctx, "VACUUM INTO $1", path); err != nil {
+	// The copy occupies a connection throughout, and the pool of reader may have only one.
+	source, err := sql.Open("sqlite", c.address)
+	if err != nil {
+		return err
+	}
+	_, err = source.ExecContext(ctx, "VACUUM INTO $1", path)
+	// OpenBackup would replace a copy that has been removed with an empty catalog.
+	if err := cmp.Or(err, source.Close(), CheckExists(ctx, path)); err != nil {
 		return err
 	}
 	backup, err := OpenBackup(ctx, path)
@@ -37,11 +51,30 @@ func (c *Catalog) copyDatabase(ctx context.Context, path string) error {
 		return err
 	}
 	err = errors.Join(os.Remove(path+"-lock"), backup.BeginRestore(ctx))
+	if err == nil && c.id != "" && backup.id != c.id {
+		err = fmt.Errorf("the copy %s has the catalog ID %s, expected %s", path, backup.id, c.id)
+	}
 	if err == nil {
 		// This moves the log into the file and, unlike Close, reports a failure to do so.
 		_, err = backup.writer.ExecContext(ctx, "PRAGMA journal_mode = DELETE")
 	}
 	return errors.Join(err, backup.Close())
+}
+
+// LockBackups waits until no other process stores or deletes backups of this SQLite catalog. Closing the result releases the lock.
+func (c *Catalog) LockBackups(ctx context.Context) (io.Closer, error) {
+	const cancellationInterval = 100 * time.Millisecond
+	file, err := os.OpenFile(c.path+"-backup-lock", os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for err = syscall.EWOULDBLOCK; errors.Is(err, syscall.EWOULDBLOCK); {
+		err = cmp.Or(ctx.Err(), filelock.Lock(file, syscall.LOCK_EX, cancellationInterval))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("wait for the backup of another instance: %w", err), file.Close())
+	}
+	return file, nil
 }
 
 // ComputeVersion returns a value that changes with every write of an object, a bucket or an access key.

@@ -36,6 +36,8 @@ type Catalog struct {
 	// reader and writer are separate, so that writes which wait for a lock delay no read. SQLite has one writing connection.
 	reader, writer *sql.DB
 	isPostgres     bool
+	// address is the driver's name of an SQLite catalog, and path its file.
+	address, path string
 	// groupCommitter is nil on PostgreSQL, which shares its fsyncs by itself.
 	groupCommitter *groupCommitter
 	// sessionLockID is the first key of the advisory locks that count the PostgreSQL transactions of writer.
@@ -63,6 +65,27 @@ func Open(ctx context.Context, location string) (*Catalog, error) {
 // usable by that release.
 func OpenKeys(ctx context.Context, location string) (*Catalog, error) {
 	return openCatalog(ctx, location, false)
+}
+
+// ErrLegacySchema refuses a catalog of 81d8f49 that must not be migrated.
+var ErrLegacySchema = errors.New("the catalog has the schema of release 81d8f49")
+
+// OpenForDryRun is Open without a migration, or returns ErrLegacySchema. The result may lack what only writes use.
+func OpenForDryRun(ctx context.Context, location string) (*Catalog, error) {
+	c, err := OpenKeys(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	isLegacy, err := c.HasLegacySchema(ctx)
+	if err == nil && isLegacy {
+		err = ErrLegacySchema
+	} else if err == nil {
+		err = c.loadID(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
 }
 
 func openCatalog(ctx context.Context, location string, usesObjects bool) (*Catalog, error) {
@@ -150,10 +173,11 @@ func (c *Catalog) openSQLite(location string) error {
 	}
 	address := url.URL{Scheme: "file", Path: path, RawQuery: "_txlock=immediate&_pragma=busy_timeout(20000)" +
 		"&_pragma=journal_mode(WAL)&_pragma=synchronous(FULL)&_pragma=fullfsync(ON)&_pragma=foreign_keys(ON)"}
-	if c.writer, err = sql.Open("sqlite", address.String()); err != nil {
+	c.address, c.path = address.String(), path
+	if c.writer, err = sql.Open("sqlite", c.address); err != nil {
 		return err
 	}
-	if c.reader, err = sql.Open("sqlite", address.String()); err != nil {
+	if c.reader, err = sql.Open("sqlite", c.address); err != nil {
 		return errors.Join(err, c.writer.Close())
 	}
 	setPoolSize(c.writer, 1)

@@ -85,10 +85,21 @@ func (c *Catalog) applyMigrations(
 	}
 }
 
-// HasLegacySchema reports whether Open would still have to migrate the catalog, after OpenKeys.
+// HasLegacySchema reports whether the catalog still has the schema of 81d8f49, after OpenKeys.
 func (c *Catalog) HasLegacySchema(ctx context.Context) (bool, error) {
-	var version int64
-	// A reading connection would wait for the synchronous replicas after a recovery.
-	err := c.writer.QueryRowContext(ctx, "SELECT max(version_id) FROM goose_db_version").Scan(&version)
+	version, err := c.getSchemaVersion(ctx)
 	return version <= legacyVersion, err
+}
+
+// HasPendingMigrations reports whether Open would still have to migrate the catalog, after OpenKeys.
+func (c *Catalog) HasPendingMigrations(ctx context.Context) (bool, error) {
+	paths, _ := fs.Glob(migrationFiles, "migrations/*.sql") // Their versions count up from 1.
+	version, err := c.getSchemaVersion(ctx)
+	return version < len(paths), err
+}
+
+func (c *Catalog) getSchemaVersion(ctx context.Context) (version int, err error) {
+	// A reading connection would wait for the synchronous replicas after a recovery.
+	err = c.writer.QueryRowContext(ctx, "SELECT max(version_id) FROM goose_db_version").Scan(&version)
+	return version, err
 }
