@@ -58,7 +58,8 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 	}
 	entityTag := `"` + id.String() + `"`
 	status, specs := evaluatePreconditions(r, entityTag)
-	if viaSite != nil && viaSite.file.ContentEncoding != "" && len(specs) > 1 {
+	isEncoded := viaSite != nil && viaSite.file.ContentEncoding != ""
+	if isEncoded && len(specs) > 1 {
 		specs = nil // Content-Encoding would apply to the delimiters of the parts too.
 	}
 	hasBody := r.Method == http.MethodGet && status == 0
@@ -150,10 +151,13 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 		return reader.WriteRange(frameWriter{body, frame.NewEncoder(w, selected)}, ranges[0])
 	}
 	contentType := getMediaType(record.MediaType)
-	if viaSite != nil {
-		if contentType = viaSite.file.ContentType; viaSite.file.ContentEncoding != "" {
-			w.Header()["Content-Encoding"] = []string{viaSite.file.ContentEncoding}
-		}
+	switch {
+	case isEncoded && disposition != "": // A browser would save the decoded bytes.
+		contentType = "application/octet-stream"
+	case isEncoded:
+		contentType, w.Header()["Content-Encoding"] = viaSite.file.ContentType, []string{viaSite.file.ContentEncoding}
+	case viaSite != nil:
+		contentType = viaSite.file.ContentType
 	}
 	delimiters := writeContentHeaders(w, record, contentType, ranges, isPartial)
 	if !hasBody {

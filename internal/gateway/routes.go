@@ -65,6 +65,7 @@ func (g *Gateway) getRoutes() map[string]map[string]operation {
 // newMux dispatches methods itself, because ServeMux answers 404 and 405 in plain text.
 func (g *Gateway) newMux(routes map[string]map[string]operation) *http.ServeMux {
 	mux := http.NewServeMux()
+	addSiteRootRedirects(routes)
 	for pattern, operations := range routes {
 		if get, hasGet := operations[http.MethodGet]; hasGet {
 			operations[http.MethodHead] = get

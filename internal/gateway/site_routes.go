@@ -25,6 +25,8 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if target, isMatch := matchSignedSiteRead(r); isMatch {
 		g.serveOperation(w, r, operation{"read", func(w *responseWriter, r *http.Request) error { return handle(g, w, r, target) }})
+	} else if cleanPath := getCleanPath(r.URL); cleanPath != "" {
+		g.serveOperation(w, r, newRedirect(func(*http.Request) string { return cleanPath }))
 	} else {
 		mux.ServeHTTP(w, r)
 	}

@@ -207,15 +207,18 @@ func (m *Manifest) checkPath(path string) error {
 }
 
 func (f File) validate() error {
+	if len(f.ContentType) > maxContentTypeSize { // Parsing allocates a map for each parameter.
+		return fmt.Errorf("content_type has %d bytes, expected at most %d", len(f.ContentType), maxContentTypeSize)
+	}
 	mediaType, _, err := mime.ParseMediaType(f.ContentType)
 	switch {
 	case f.BlobID == blob.ID{}:
 		return errors.New("blob_id is missing")
 	case f.Size < 0 || f.Size > blob.MaxSize:
 		return fmt.Errorf("size is %d, expected 0 to %d", f.Size, int64(blob.MaxSize))
-	case err != nil || !strings.Contains(mediaType, "/") || len(f.ContentType) > maxContentTypeSize ||
+	case err != nil || !strings.Contains(mediaType, "/") ||
 		strings.ContainsFunc(f.ContentType, func(character rune) bool { return character < ' ' || character > '~' }):
-		return fmt.Errorf("content_type is %.100q, expected a media type of at most %d ASCII characters", f.ContentType, maxContentTypeSize)
+		return fmt.Errorf("content_type is %.100q, expected a media type in ASCII", f.ContentType)
 	case strings.HasPrefix(mediaType, "multipart/"):
 		return errors.New("content_type is multipart, whose parts could set their own headers")
 	case f.ContentEncoding != "" && f.ContentEncoding != "br" && f.ContentEncoding != "gzip" && f.ContentEncoding != "zstd":

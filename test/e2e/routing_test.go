@@ -98,7 +98,7 @@ func runWithLoadBalancers(t *testing.T, run func(t *testing.T, c *localCluster, 
 			if err != nil {
 				t.Skip(program + " is not on PATH")
 			}
-			c := startCluster(t, t.TempDir(), append(smallClusterFlags, "--gateways=2")...)
+			c := startEdgeCluster(t, "--gateways=2")
 			recipe, err := os.ReadFile(filepath.Join("../../deploy", fileName))
 			require.NoError(t, err)
 			address, directory := porttest.ReserveAddress(t, "127.0.0.1"), t.TempDir()
