@@ -46,6 +46,12 @@ func (s *LossState) MayHaveLost(record *blob.Record) bool {
 	return s.FirstTrackedEpoch == 0 || record.Epoch < max(s.FirstTrackedEpoch, s.LossEpoch)
 }
 
+// PrecedesLoss reports whether record, which may be nil, began before LossEpoch. The shards that acknowledged it may be gone,
+// so no other's lack of it or of its pairs shows that it has no certificate.
+func (s *LossState) PrecedesLoss(record *blob.Record) bool {
+	return record != nil && record.Epoch < s.LossEpoch
+}
+
 // HasReusedEra reports whether an index that has followed earlier may have records that outrank later writes. That is
 // so if the cluster has since forgotten the era of earlier. earlier may be nil.
 func (c *Committee) HasReusedEra(earlier *Committee) bool {

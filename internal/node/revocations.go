@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -17,6 +18,16 @@ type revocationList struct {
 	mutex               sync.Mutex
 	list                lease.List
 	isStarted, isLoaded bool
+}
+
+// addRecord lists a record from before a loss under the current epoch. It may have come from an import or a returning disk,
+// after a quorum without it granted a lease. That ends with the retention, after which no import restores it. The caller
+// holds l.mutex.
+func (l *revocationList) addRecord(record blob.Record, current *committee.Committee) {
+	if current.PrecedesLoss(&record) && current.LossEpoch >= current.GetFloorEpoch() {
+		record.Epoch = current.Epoch
+	}
+	l.list.AddRecord(record, current.Epoch)
 }
 
 // observeRecord follows every merge of a record into the index.
@@ -31,7 +42,7 @@ func (s *service) observeRecord(record blob.Record) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.isStarted {
-		state.list.AddRecord(record, s.getStamp().Epoch)
+		state.addRecord(record, s.config.Agent.GetCommittee())
 	}
 }
 
@@ -51,12 +62,12 @@ func (s *service) getRevocations(partition int, cursor uint64) (_ lease.Page, is
 }
 
 func (s *service) loadRevocations(partition int) (err error) {
-	state, epoch := &s.revocations[partition], s.getStamp().Epoch
+	state, current := &s.revocations[partition], s.config.Agent.GetCommittee()
 	scanError := s.store.ScanEntries(partition, func(entry store.Entry) bool {
 		_, err = s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
 			state.mutex.Lock()
 			defer state.mutex.Unlock()
-			state.list.AddRecord(record, epoch)
+			state.addRecord(record, current)
 			return true
 		})
 		return err == nil

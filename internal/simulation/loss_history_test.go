@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -10,12 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster/importer"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // loseEveryIndex declares the owners lost on empty disks, and returns their real disks.
@@ -179,5 +182,76 @@ func TestImportAfterALossKeepsABlobThatOnlyAnotherOwnerHasDeleted(t *testing.T) 
 		require.Equal(t, outcomeCounts{importer.Unknown: 1}, s.importFiles(input, s.getLatestCommittee(), false, storeDirectory+"/segments"))
 		s.writer.sendOperation(b, newOperation(history.DeleteAll, admin))
 		require.Equal(t, outcomeCounts{importer.Deleted: 1}, s.importFiles(input, s.getLatestCommittee(), false, storeDirectory+"/segments"))
+	})
+}
+
+func TestUploadDeletesNoReferenceOfAReturnedDisk(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		s.swapDisks(map[rune]*vfs.MemFS{'A': s.loseEveryIndex(b)['A']})
+		s.advanceTime(time.Minute)
+		s.requireUncheckedStatus(b, http.StatusServiceUnavailable)
+		require.Equal(t, 1, s.readStatus().LostBlobCount)
+		s.requireSuccess(b, newPrivateOperation(history.Put, alice), newOperation(history.Delete, alice))
+		s.advanceTime(time.Minute)
+		s.requireUncheckedStatus(b, http.StatusOK)
+	})
+}
+
+// The sources have not yet learned that the new owners have certified the record of a failed upload.
+func TestBlobThatIsLostJustAfterItsUploadIsReportedOnceTheLossIsDeclared(t *testing.T) {
+	runScript(t, func(_ *testing.T, s script) { s.requireLossReported(s.certifyFailedUploadInHandover()) })
+}
+
+func TestImportedDeletionEndsALaterLease(t *testing.T) {
+	t.Parallel()
+	runCachedCopyScript(t, func(t *testing.T, s script) {
+		b := s.newBlobHeldBy('C')
+		s.requireSuccess(b, newOperation(history.Put, alice))
+		s.advanceTime(time.Second)
+		backups := s.snapshotDisks("AB")
+		s.requireSuccess(b, newOperation(history.Delete, alice))
+		realDisks := s.loseEveryIndex(b)
+		for _, backup := range backups {
+			s.importFiles(backup, s.getLatestCommittee(), true, storeDirectory)
+		}
+		// The history would refuse these reads, since it knows of no write that has revived the blob.
+		readRepeatedly := func(duration time.Duration) (status int) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); s.advanceTime(3 * time.Second) {
+				status, _ = s.reader.serveRequest(httptest.NewRequest(http.MethodGet, "/v1/blobs/"+b.id.String(), nil))
+			}
+			return status
+		}
+		s.advanceTime(15 * time.Minute)
+		for range 3 { // These reads make the tables current, and take the sample of the slivers.
+			require.Equal(t, http.StatusOK, s.reader.readBlob(s.storeBlob(0)))
+			s.advanceTime(2 * time.Second)
+		}
+		sliverRequestCount := s.countMessages(func(m message) bool { return m.method == wire.MethodRead })
+		require.Equal(t, http.StatusOK, readRepeatedly(time.Minute))
+		require.Zero(t, sliverRequestCount.Load())
+		s.importFiles(realDisks['A'], s.getLatestCommittee(), true, storeDirectory)
+		require.Equal(t, http.StatusNotFound, readRepeatedly(staleReadLimit))
+	})
+}
+
+// The reference has used up the ranks of its era, so its tombstone is above the base that follows the loss.
+func TestReturningDiskOverridesNoLaterWriteOfAReferenceThatIsAheadOfItsEra(t *testing.T) {
+	knownbug.ExpectFailure(t, 7112)
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(100)
+		for range blob.RanksPerEra/3 + 1 {
+			s.requireSuccess(b, newOperation(history.Put, admin), newOperation(history.Delete, admin))
+			s.forgetHistory(b)
+		}
+		realDisk := s.loseEveryIndex(b)['A']
+		s.mutex.Lock()
+		b.sent = nil
+		s.mutex.Unlock()
+		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
+		s.forgetHistory(b)
+		s.swapDisks(map[rune]*vfs.MemFS{'A': realDisk})
+		s.advanceTime(time.Minute)
+		s.requireUncheckedStatus(b, http.StatusOK)
 	})
 }

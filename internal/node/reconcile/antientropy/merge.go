@@ -92,7 +92,7 @@ func (s *Syncer) findUnacknowledgedBlobs(
 	}
 	own := &current.Partitions[partition]
 	for _, record := range records {
-		if !policy.IsRetained(&record) {
+		if !policy.IsRetained(&record) || current.View.Committee.PrecedesLoss(&record) {
 			continue
 		}
 		entry, err := s.Store.GetEntry(record.ID)

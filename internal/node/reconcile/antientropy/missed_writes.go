@@ -123,7 +123,7 @@ func (s *Syncer) addMissedWrite(current *assignment.Roles, id blob.ID, authorita
 
 // HasMissedWrite reports whether every owned shard without a pair in entry has missed the write of its blob.
 func (s *Syncer) HasMissedWrite(entry store.Entry) bool {
-	if !entry.IsUnacknowledged {
+	if !entry.IsUnacknowledged || s.Agent.GetCommittee().PrecedesLoss(entry.Record) {
 		return false
 	}
 	current, partition := s.GetRoles(), s.Params.GetPartition(entry.ID)

@@ -26,7 +26,7 @@ func (r *Repairer) countEvidence(pair *Pair, helper holder, reply wire.PairReply
 // over only what a source has stated for the shard of pair.
 func (r *Repairer) IsUncertified(pair *Pair, cause error) bool {
 	entry, err := r.Store.GetEntry(pair.Record.ID)
-	if err != nil || entry.GetShards().Has(pair.Slot.Shard) {
+	if err != nil || entry.GetShards().Has(pair.Slot.Shard) || r.Agent.GetCommittee().PrecedesLoss(entry.Record) {
 		return false
 	}
 	marked, err := r.Store.GetUnacknowledgedShards(entry.ID)
