@@ -20,7 +20,6 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway"
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
-	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/gateway/revocation"
 	"github.com/vanterra/gimbal/internal/gateway/upload"
 	"github.com/vanterra/gimbal/internal/gateway/wholecopy"
@@ -106,9 +105,6 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards
 	handlerConfig.Now, handlerConfig.GetEarliestTime = clock.GetTime, clock.GetEarliestTime
 	handlerConfig.Revocations, handlerConfig.WriterKey = revocations, p.identity.SigningKey
-	handlerConfig.FindReference = func(ctx context.Context, id blob.ID, reference blob.Reference) (int64, error) {
-		return liveness.LookUpReference(ctx, client, id, reference)
-	}
 	handler := gateway.New(handlerConfig)
 	defer handler.Close()
 

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -70,10 +69,8 @@ type Config struct {
 	// ListServiceTokens and ListReferences serve the service token of S3. They may be nil if there is none.
 	ListServiceTokens func() map[blob.Hash]membership.Token
 	ListReferences    ReferenceLister
-	// ListBlobReferences serves signed tokens, and those that may delete all references. It may be nil if there is none.
+	// ListBlobReferences serves the tokens that may delete all references. It may be nil if there is none.
 	ListBlobReferences BlobReferenceLister
-	// FindReference serves the signed tokens that are limited to a site. An edge has none.
-	FindReference ReferenceFinder
 	// SiteDomain, unless empty, gives each site a host name.
 	SiteDomain site.Domain
 	// MaxBlobSize is the largest accepted upload in bytes, at most blob.MaxSize. 0 means DefaultMaxBlobSize.
@@ -112,12 +109,10 @@ type Gateway struct {
 	uploadIDs sync.Map
 	forwarded forwardedRequests
 	// isListing admits one page of references at a time, since each holds a partition's index in memory.
-	isListing         atomic.Bool
-	referenceSearches *semaphore.Weighted
+	isListing atomic.Bool
 
-	siteHostMux    *http.ServeMux
-	manifests      *sitecache.Manifests
-	siteReferences *sitecache.References
+	siteHostMux *http.ServeMux
+	manifests   *sitecache.Manifests
 }
 
 // New returns a Gateway, which the caller must close.
@@ -139,7 +134,6 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{config: config, origin: origin, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
 	g.forwarded.sessions, g.verifier = map[sessionKey]*forwardSession{}, verifier.New(config.Issuers)
-	g.referenceSearches = semaphore.NewWeighted(maxReferenceSearchCount)
 	var sources []fetch.Source
 	if config.Copies != nil {
 		sources = append(sources, config.Copies)
@@ -167,7 +161,7 @@ func New(config Config) *Gateway {
 	if g.disk != nil {
 		g.disk.Start()
 	}
-	g.manifests, g.siteReferences = sitecache.NewManifests(config.MemoryBytes/manifestMemoryDivisor), sitecache.NewReferences(g.fetcher.IsResultValid)
+	g.manifests = sitecache.NewManifests(config.MemoryBytes / manifestMemoryDivisor)
 	g.mux, g.siteHostMux = g.newMux(g.getRoutes()), g.newSiteHostMux()
 	g.mux.HandleFunc("/", g.refuseUnknownRoute)
 	return g
@@ -211,6 +205,5 @@ func (g *Gateway) Close() {
 	if g.disk != nil {
 		g.disk.Close()
 	}
-	g.siteReferences.Close()
 	g.fetcher.Close()
 }

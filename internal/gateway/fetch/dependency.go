@@ -1,10 +1,6 @@
 package fetch
 
-import (
-	"errors"
-
-	"github.com/vanterra/gimbal/internal/gateway/cache"
-)
+import "errors"
 
 // RenewResult follows Open, for a blob without which another blob's response must end. It returns the error that would
 // end the blob's own response.
@@ -14,6 +10,3 @@ func (r *Reader) RenewResult() (err error) {
 	}
 	return err
 }
-
-// IsResultValid applies the rules of the cache to a result that is kept elsewhere: its age, its expiry and Invalidate.
-func (s *Fetcher) IsResultValid(result *cache.Result) bool { return s.isValid(result) }

@@ -1,4 +1,4 @@
-// Package sitecache keeps what the reads of a site share: its parsed manifest, and the checks of its references.
+// Package sitecache keeps the parsed manifests that the reads of a site share.
 package sitecache
 
 import (

@@ -1,7 +1,6 @@
 package sitecache
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/gateway/cache"
-	"github.com/vanterra/gimbal/internal/gateway/fetch"
-	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/site"
 )
 
@@ -59,38 +55,4 @@ func TestManifestsEvictsTheLeastRecentlyUsed(t *testing.T) {
 	require.Len(t, c.entries, 2)
 	_, err := c.GetManifest(t.Context(), blob.ID{3}, site.MaxManifestSize+1, nil)
 	require.ErrorIs(t, err, site.ErrInvalidManifest)
-}
-
-func TestReferencesRenewsInTheBackgroundAndCachesNoAbsence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := NewReferences(func(result *cache.Result) bool { return time.Since(result.CheckTime) < fetch.MaxResultAge })
-		defer c.Close()
-		var isLive atomic.Bool
-		var checkCount atomic.Int64
-		checkReference := func() error {
-			_, err := c.CheckReference(t.Context(), ReferenceKey{}, time.Now().Add(time.Hour), func(context.Context) (int64, time.Time, error) {
-				checkCount.Add(1)
-				checkTime, wasLive := time.Now(), isLive.Load()
-				if time.Sleep(100 * time.Millisecond); !wasLive {
-					return 0, checkTime, liveness.ErrNotFound
-				}
-				return blob.NoExpiry, checkTime, nil
-			})
-			return err
-		}
-		go func() { assert.ErrorIs(t, checkReference(), liveness.ErrNotFound) }()
-		synctest.Wait()
-		isLive.Store(true)
-		require.NoError(t, checkReference(), "the running check began before the write")
-		startTime := time.Now()
-		for range 40 {
-			time.Sleep(time.Second)
-			require.NoError(t, checkReference())
-		}
-		require.Equal(t, 40*time.Second, time.Since(startTime))
-		require.EqualValues(t, 4, checkCount.Load())
-		isLive.Store(false)
-		time.Sleep(fetch.MaxResultAge)
-		require.ErrorIs(t, checkReference(), liveness.ErrNotFound)
-	})
 }
