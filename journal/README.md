@@ -7,6 +7,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 
 - [The list of admins](design/admins.md)
 - [Admission and coalescing](design/admission.md)
+- [One decision for each read](design/audience-scopes.md)
 - [One pacer for handover and repair](design/background-pacing.md)
 - [Sharing links between reads and handover](design/bandwidth.md)
 - [The gateway's cache](design/cache.md)

@@ -50,8 +50,9 @@ type caller struct {
 	// Token has the owner for whom the request acts. For a signed token it has no Name.
 	membership.Token
 	// signed is nil for a token of the policy.
-	signed *verifier.Token
-	secret string
+	signed   *verifier.Token
+	secret   string
+	isInPath bool
 }
 
 // hasScope is true for every token of the policy.
@@ -63,7 +64,7 @@ func (c *caller) hasScope(scope signedtoken.Scope) bool {
 type right func(*caller) bool
 
 func hasAnyRight(*caller) bool       { return true }
-func canRead(c *caller) bool         { return c.hasScope(signedtoken.ScopeRead) }
+func canRead(c *caller) bool         { return c.hasScope(signedtoken.ScopeRead) && !c.isUnlimitedInPath() }
 func canWrite(c *caller) bool        { return c.hasScope(signedtoken.ScopeWrite) }
 func canReadAndWrite(c *caller) bool { return canRead(c) && canWrite(c) }
 func canDelete(c *caller) bool       { return c.CanDelete || c.IsS3Service }
@@ -94,7 +95,7 @@ func parseBearerToken(authorization string) string {
 // authenticateRequest sets w.caller, unless the request is anonymous or there is an error. The errors are 401 for an
 // invalid token, 400 or 403 for a bad ownerHeader, and 503 if the token cannot be checked.
 func (g *Gateway) authenticateRequest(w *responseWriter, presented credentials) (err error) {
-	sender := caller{secret: presented.secret}
+	sender := caller{secret: presented.secret, isInPath: presented.isInPath}
 	switch {
 	case presented.secret == "":
 		return nil
@@ -187,6 +188,8 @@ func (g *Gateway) authorizeRead(w *responseWriter, presented credentials, id blo
 		return err, nil
 	case err != nil:
 		return nil, err
+	case w.caller.isUnlimitedInPath():
+		return nil, errUnlimitedPathToken
 	case !canRead(&w.caller):
 		return nil, errForbidden
 	}

@@ -129,3 +129,17 @@ func TestCachedReadInAScopeNeedsNoOtherProcess(t *testing.T) {
 		require.Equal(t, http.StatusOK, g.edge.sendGet(b.path, header...).Code)
 	})
 }
+
+func TestTokenInAPathReadsNothingWithoutTheClaimBlob(t *testing.T) {
+	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
+		token := signToken(t, signedtoken.Claims{Scope: scopeRead})
+		for _, h := range []*harness{g.edge, g.gateways[0]} {
+			for _, b := range []testBlob{g.addPrivateBlob(100), g.addVerifiableBlob(100)} {
+				response := h.sendGet(getSignedPath(token, b.path))
+				requireError(t, response, http.StatusForbidden, "forbidden")
+				require.Contains(t, response.Body.String(), "needs the claim blob")
+				require.Equal(t, http.StatusOK, h.sendGet(b.path, "Authorization", "Bearer "+token).Code)
+			}
+		}
+	})
+}

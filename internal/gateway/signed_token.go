@@ -30,8 +30,10 @@ const (
 var signedRoutePrefixes = []string{"/v1/blobs", "/v1/sites"}
 
 var (
-	errForeignBlob     = &apiError{http.StatusForbidden, "forbidden", "the claim blob limits the token to another blob"}
-	errSignedReference = &apiError{http.StatusForbidden, "forbidden", "a signed token does not act on the references of S3"}
+	errForeignBlob        = &apiError{http.StatusForbidden, "forbidden", "the claim blob limits the token to another blob"}
+	errSignedReference    = &apiError{http.StatusForbidden, "forbidden", "a signed token does not act on the references of S3"}
+	errUnlimitedPathToken = &apiError{http.StatusForbidden, "forbidden",
+		"a token in the path needs the claim blob to read; send one without it in the Authorization header"}
 
 	encodedTokenPattern = regexp.MustCompile(encodedTokenPrefix + `[\w-]*\.[\w.-]*`)
 	referrerPolicy      = []string{"no-referrer"}
@@ -87,6 +89,10 @@ func classifyTokenError(err error) error {
 	}
 	return &apiError{errUnauthorized.status, errUnauthorized.Code, err.Error()}
 }
+
+// isUnlimitedInPath reports whether the token is in a URL and names no blob. A URL is passed on, so such a token is a
+// mistake, such as a misspelled claim, that would expose all the owner's blobs.
+func (c *caller) isUnlimitedInPath() bool { return c.isInPath && c.signed.BlobID == nil }
 
 // checkBlob returns an error if the claim blob excludes id.
 func (c *caller) checkBlob(id blob.ID) error {

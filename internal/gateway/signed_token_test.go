@@ -94,7 +94,7 @@ func TestSignedTokenHasTheRightsOfItsClaims(t *testing.T) {
 					signed := h.sendRequest(test.method, getSignedPath(token, test.path), body)
 					require.Equal(t, "no-referrer", signed.Header().Get("Referrer-Policy"))
 					for _, response := range []*httptest.ResponseRecorder{signed, h.sendRequest(test.method, test.path, body, "Authorization", "Bearer "+token)} {
-						if isAllowed {
+						if isAllowed && (response != signed || claims.BlobID != nil || !test.scope.Includes(scopeRead)) {
 							require.Less(t, response.Code, 300, "%+v %+v", test, claims)
 						} else {
 							require.Equal(t, http.StatusForbidden, response.Code, "%+v %+v", test, claims)
@@ -125,7 +125,7 @@ func TestMaxSizeLimitsUploadsAndAddedReferences(t *testing.T) {
 		token := signToken(t, signedtoken.Claims{Scope: scopeRead | scopeWrite, MaxSize: new(int64(100))})
 		for size, status := range map[int]int{100: http.StatusCreated, 101: http.StatusRequestEntityTooLarge} {
 			b := g.addPrivateBlob(size)
-			require.Equal(t, status, g.edge.sendRequest(http.MethodPost, getSignedPath(token, b.path+"/references"), nil).Code)
+			require.Equal(t, status, g.edge.sendRequest(http.MethodPost, b.path+"/references", nil, "Authorization", "Bearer "+token).Code)
 			require.Equal(t, status, g.edge.sendRequest(http.MethodPut, getSignedPath(token, b.path), b.content).Code)
 			chunked, response := httptest.NewRequest(http.MethodPut, getSignedPath(token, b.path), io.MultiReader(bytes.NewReader(b.content))), httptest.NewRecorder()
 			g.edge.gateway.ServeHTTP(response, chunked)
@@ -138,7 +138,9 @@ func TestSignedPathWorksOnlyFromNotBeforeUntilExpiry(t *testing.T) {
 	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
 		private, public := g.addPrivateBlob(100), g.addVerifiableBlob(100)
 		startTime := time.Now().Truncate(time.Second).Add(10 * time.Second)
-		token := signToken(t, signedtoken.Claims{Scope: scopeRead, NotBefore: startTime, ExpiresAt: startTime.Add(time.Minute)})
+		getToken := func(b testBlob) string {
+			return signToken(t, signedtoken.Claims{Scope: scopeRead, BlobID: &b.id, NotBefore: startTime, ExpiresAt: startTime.Add(time.Minute)})
+		}
 		for _, step := range []struct {
 			offset time.Duration
 			status int
@@ -146,7 +148,7 @@ func TestSignedPathWorksOnlyFromNotBeforeUntilExpiry(t *testing.T) {
 			time.Sleep(time.Until(startTime.Add(step.offset)))
 			for _, h := range []*harness{g.gateways[0], g.edge} {
 				for _, b := range []testBlob{private, public} {
-					response := h.sendGet(getSignedPath(token, b.path))
+					response := h.sendGet(getSignedPath(getToken(b), b.path))
 					if require.Equal(t, step.status, response.Code, step.offset); step.status == http.StatusOK {
 						require.Equal(t, b.content, response.Body.Bytes())
 						expected := map[time.Duration]string{0: "(59|60)", 59 * time.Second: "[01]"}[step.offset]
@@ -155,8 +157,8 @@ func TestSignedPathWorksOnlyFromNotBeforeUntilExpiry(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, http.StatusOK, g.edge.sendGet(public.path, "Authorization", "Bearer "+token).Code)
-		requireError(t, g.edge.sendGet(private.path, "Authorization", "Bearer "+token), http.StatusUnauthorized, "unauthorized")
+		require.Equal(t, http.StatusOK, g.edge.sendGet(public.path, "Authorization", "Bearer "+getToken(public)).Code)
+		requireError(t, g.edge.sendGet(private.path, "Authorization", "Bearer "+getToken(private)), http.StatusUnauthorized, "unauthorized")
 		requireError(t, g.edge.sendGet(getSignedPath(testToken, public.path)), http.StatusUnauthorized, "unauthorized")
 	})
 }
@@ -178,7 +180,7 @@ func TestResponseOutlivesItsTokenButNotTheIssuer(t *testing.T) {
 	for _, isRevoked := range []bool{false, true} {
 		runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
 			b := g.addPrivateBlob(20 << 20)
-			b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(2 * time.Second)}), b.path)
+			b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, BlobID: &b.id, ExpiresAt: time.Now().Add(2 * time.Second)}), b.path)
 			ended := g.startSlowRead(b)
 			if time.Sleep(10 * time.Second); isRevoked {
 				g.revokeIssuer()
@@ -256,7 +258,7 @@ func TestGatewayChecksTheSignedTokenOfAnEdge(t *testing.T) {
 func TestResponseOfAnEdgeOutlivesTheGracePeriod(t *testing.T) {
 	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
 		b := g.addPrivateBlob(20 << 20)
-		b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(2 * time.Second)}), b.path)
+		b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, BlobID: &b.id, ExpiresAt: time.Now().Add(2 * time.Second)}), b.path)
 		client := &testClient{expected: b.content, writeDelay: 10 * time.Second}
 		client.readBlob(t.Context(), g.edge, b.path)
 		require.True(t, client.isComplete())
@@ -268,7 +270,7 @@ func TestPausedResponseOfAnEdgeSurvivesAnOutageAtTheExpiryOfItsToken(t *testing.
 	runWithIssuer(t, func(t *testing.T, g *edgeGroup) {
 		const lifetime = 5 * time.Minute
 		b := g.addPrivateBlob(47 << 20)
-		b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(lifetime)}), b.path)
+		b.path = getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, BlobID: &b.id, ExpiresAt: time.Now().Add(lifetime)}), b.path)
 		time.AfterFunc(lifetime-time.Second, func() {
 			for index := range g.gateways {
 				g.network.Partition("e0", getGatewayID(index))
@@ -322,11 +324,11 @@ func TestTokenWithoutBlobGainsNothingFromTheReferencesOfS3(t *testing.T) {
 		}
 		requireStatuses := func(claims signedtoken.Claims, readStatus, addStatus int) {
 			claims.Scope = scopeRead | scopeWrite
-			path := getSignedPath(signToken(t, claims), b.path)
+			header := []string{"Authorization", "Bearer " + signToken(t, claims)}
 			for _, h := range []*harness{g.edge, g.gateways[0]} {
-				require.Equal(t, readStatus, h.sendGet(path).Code)
-				require.Equal(t, readStatus, h.sendRequest(http.MethodHead, path, nil).Code)
-				require.Equal(t, addStatus, h.sendRequest(http.MethodPost, path+"/references?visibility=public", nil).Code)
+				require.Equal(t, readStatus, h.sendGet(b.path, header...).Code)
+				require.Equal(t, readStatus, h.sendRequest(http.MethodHead, b.path, nil, header...).Code)
+				require.Equal(t, addStatus, h.sendRequest(http.MethodPost, b.path+"/references?visibility=public", nil, header...).Code)
 			}
 		}
 		g.editState(func() {

@@ -27,7 +27,7 @@ const manifestMemoryDivisor = 4
 var (
 	errNoSiteFile    = &apiError{http.StatusNotFound, "not_found", "the site has no file with this path"}
 	errWideSiteToken = &apiError{http.StatusForbidden, "forbidden",
-		"a site's scripts can see its URL, so the token in it needs the claim blob, and no scope but read"}
+		"a site's scripts can see its URL, so the token in it may have no scope but read"}
 
 	siteSandboxPolicy  = []string{"sandbox allow-scripts"}
 	originAgentCluster = []string{"?1"}
@@ -55,7 +55,7 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	w.siteID = id
 	presented := selectCredentials(w, r, target.token)
 	tokenError, err := g.authorizeRead(w, presented, id)
-	if err == nil && presented.isInPath && (w.caller.signed.BlobID == nil || w.caller.signed.Scope != signedtoken.ScopeRead) {
+	if err == nil && presented.isInPath && w.caller.signed.Scope != signedtoken.ScopeRead {
 		err = errWideSiteToken
 	}
 	if err := cmp.Or(err, g.checkBlocklist(id)); err != nil {

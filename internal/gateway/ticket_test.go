@@ -27,7 +27,7 @@ func TestResponseOfOneStripeGetsATicketIfItWaitsForItsClient(t *testing.T) {
 	g.addIssuer()
 	b := g.addPrivateBlob(testStripeSize)
 	getPath := func(lifetime time.Duration) string {
-		return getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, ExpiresAt: time.Now().Add(lifetime)}), b.path)
+		return getSignedPath(signToken(t, signedtoken.Claims{Scope: scopeRead, BlobID: &b.id, ExpiresAt: time.Now().Add(lifetime)}), b.path)
 	}
 	require.Eventually(t, func() bool { return g.edge.sendGet(getPath(time.Hour)).Code == http.StatusOK }, time.Minute, 10*time.Millisecond)
 	var hasTicket atomic.Bool

@@ -36,6 +36,14 @@ otherwise turn every 404 of another scope into 503.
 - A site token's fetch of a private file runs a lookup, unless a whole copy has a lease on the site's reference. Before, it ran one per file and 15 s; now each fetch of up to 4 MiB does.
   It starts at the first status, while the slivers arrive. The same holds for a token without `blob` if the owner's longest reference is of S3.
 - A whole copy whose lease is outside the scope is discarded, and the slivers are read.
+- Uncached reads with a site's token, on 16 local nodes of a loaded machine; medians in ms of three alternating runs:
+
+  | File | d74b435e | With scopes |
+  |---|---|---|
+  | 50 KB, held only by the site | 3.05, 2.83, 2.69 | 2.88, 2.95, 2.54 |
+  | 50 KB, whose copy has a lease on another reference | 4.59, 4.51, 4.03 | 4.99, 5.32, 4.77 |
+  | 32 MiB | 100, 76, 101 | 92, 94, 79 |
+
 - Tokens of different scopes share cached stripes, but no fetch and no private result.
 - `BenchmarkCachedRead` on one core of a loaded machine, four alternating runs: a public hit took 10.4 to 14.8 µs before and 10.6 to 12.5 µs after. A site token's took 14.8 to 16.2 µs and 14.8 to 17.7 µs.
 

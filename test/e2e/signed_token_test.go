@@ -173,7 +173,8 @@ func TestAccessLogsShareTheRequestIDAndHaveNoToken(t *testing.T) {
 	skipWithoutPyJWT(t)
 	c := startEdgeCluster(t)
 	gateway, edge := restartWithAccessLog(t, c.Gateways[0]), restartWithAccessLog(t, c.Edges[0])
-	token, saved := c.addIssuer(t, "EdDSA").signToken(t, "Zoë", "read write", nil), testBlob{seed: 1, size: 1000}
+	saved := testBlob{seed: 1, size: 1000}
+	token := c.addIssuer(t, "EdDSA").signToken(t, "Zoë", "read write", map[string]any{"blob": saved.getID()})
 	anonymous, path := newGatewayClient(c.Edges[0].URL, ""), "/v1/signed/"+token+"/blobs/"+saved.getID()
 	for _, response := range []httpResponse{
 		anonymous.sendRequest(t, http.MethodPut, path+"?visibility=private", saved.newReader()).requireStatus(t, http.StatusCreated),
