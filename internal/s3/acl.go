@@ -53,7 +53,9 @@ func (b *backend) prepareVisibilityChange(ctx context.Context, bucket *catalog.B
 	}
 	err = b.committer.checkPublishable(b.gateways.getReader(bucket, object, bucket.Owner), object.BlobID)
 	if errors.Is(err, errBlobDeleted) {
-		if isOvertaken, _ := b.Catalog.IsOvertaken(b.ctx, bucket, key, b.getWriteOrder(ctx)); isOvertaken {
+		if current, err := b.Catalog.FindObject(b.ctx, bucket, key); err != nil {
+			return err
+		} else if current == nil || current.Reference != object.Reference {
 			return catalog.ErrObjectChanged
 		}
 	}

@@ -40,6 +40,7 @@ func (b *backend) getWriteOrder(ctx context.Context) catalog.Order {
 		signedAt, _ = time.Parse("20060102T150405Z", r.Get("X-Amz-Date"))
 	}
 	order := r.arrival.GetOrder(b.accounts.getAccessKey(getAccount(ctx)), signedAt)
+	order.ReceivedAt = r.receivedAt
 	order.Invocation = parseInvocation(r.Get("Amz-Sdk-Invocation-Id"), r.Get("Amz-Sdk-Request"))
 	return order
 }
@@ -100,7 +101,7 @@ func (c *committer) commitObject(
 	w writer, bucket *catalog.Bucket, object *catalog.Object, writeRow func() (catalog.Commit, error),
 ) (commit catalog.Commit, err error) {
 	if err = c.confirmWriter(w); err == nil {
-		object.ModifiedAt = time.Now().UTC().Truncate(time.Millisecond)
+		object.ModifiedAt = c.catalog.GetTime().UTC().Truncate(time.Millisecond)
 		commit, err = writeRow()
 	}
 	if err != nil && !catalog.IsUnavailable(err) {

@@ -172,7 +172,7 @@ func (b *backend) UploadPartCopy(
 	if err != nil {
 		return output, err
 	}
-	part := catalog.Part{Number: *input.PartNumber, ModifiedAt: time.Now().UTC()}
+	part := catalog.Part{Number: *input.PartNumber, ModifiedAt: b.Catalog.GetTime().UTC()}
 	isOwnSource := isSelfCopy(*input.CopySource, bucket, upload.Key)
 	hasETag := containsETag(aws.ToString(input.CopySourceIfMatch))
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{

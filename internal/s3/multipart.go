@@ -32,10 +32,10 @@ func (b *backend) CreateMultipartUpload(
 	if err != nil {
 		return output, err
 	}
-	now := time.Now()
+	now := b.Catalog.GetTime()
 	output.Bucket, output.Key, output.UploadId = bucket.Name, object.Key, id.String()
 	return output, b.Catalog.CreateUpload(b.ctx, bucket, &catalog.Upload{
-		ID: id.String(), Key: object.Key, CreatedAt: now, ExpiresAt: now.Add(b.UploadExpiry), Object: *object,
+		ID: id.String(), Key: object.Key, CreatedAt: now, ExpiresAt: b.Catalog.GetLatestTime().Add(b.UploadExpiry), Object: *object,
 	})
 }
 
@@ -66,7 +66,7 @@ func (b *backend) getOpenUpload(
 func (b *backend) getPartOptions(upload *catalog.Upload) []client.Option {
 	return []client.Option{
 		client.WithReference(upload.GetPartReference()), client.WithVisibility(client.Private),
-		client.WithTTL(max(time.Until(upload.ExpiresAt), 0) + min(b.UploadExpiry, maxPartGracePeriod)),
+		client.WithTTL(max(upload.ExpiresAt.Sub(b.Catalog.GetEarliestTime()), 0) + min(b.UploadExpiry, maxPartGracePeriod)),
 	}
 }
 
@@ -90,7 +90,7 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	output := &s3.UploadPartOutput{ETag: &digest.ETag}
 	setChecksum(output, digest.Checksum)
 	return output, b.putPart(ctx, bucket, upload, catalog.Part{
-		Digest: digest, Number: *input.PartNumber, BlobID: id, BlobSize: digest.Size, ModifiedAt: time.Now().UTC(),
+		Digest: digest, Number: *input.PartNumber, BlobID: id, BlobSize: digest.Size, ModifiedAt: b.Catalog.GetTime().UTC(),
 	})
 }
 

@@ -35,6 +35,8 @@ type request struct {
 	fiber.Ctx
 	// arrival is set unless the request is a read or a preflight.
 	arrival catalog.Arrival
+	// receivedAt is the instance's time directly after arrival was issued.
+	receivedAt time.Time
 	// isSkipped is the IsSkipped of the request's commit.
 	isSkipped bool
 	// bucket is the latest that the request has looked up. versitygw asks for it several times.
@@ -154,6 +156,7 @@ func (b *backend) routeRequest(r *request) error {
 		if r.arrival, err = b.Catalog.RecordArrival(b.ctx); err != nil {
 			return b.refuseRequest(r, err)
 		}
+		r.receivedAt = time.Now()
 	}
 	if err := b.waitForWriteAuthentication(r); err != nil {
 		return b.refuseRequest(r, err)

@@ -23,6 +23,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
+	"github.com/vanterra/gimbal/internal/s3/restore"
 )
 
 const (
@@ -118,15 +119,17 @@ func (b *backend) startTasks() {
 	b.tasks.Go(func() {
 		for delay := time.Duration(0); wait.Sleep(b.ctx, delay); delay = cleanupInterval {
 			b.spool.parts.evictParts()
-			if err := errors.Join(b.Catalog.DeleteExpiredUploads(b.ctx, uploadCleanupBatchSize), b.spool.parts.evictEndedUploads(b.ctx, b.Catalog),
-				b.Catalog.DeleteExpiredWrites(b.ctx, time.Now()), b.accounts.recordDeletedKeys()); err != nil && b.ctx.Err() == nil {
+			if err := errors.Join(b.Catalog.UpdateClock(b.ctx), b.Catalog.DeleteExpiredUploads(b.ctx, uploadCleanupBatchSize),
+				b.spool.parts.evictEndedUploads(b.ctx, b.Catalog),
+				b.Catalog.DeleteExpiredWrites(b.ctx, b.Catalog.GetEarliestTime()), b.accounts.recordDeletedKeys()); err != nil && b.ctx.Err() == nil {
 				b.Logger.Warn("cleaning up the catalog failed, and will be retried", "error", err)
 			}
 		}
 	})
 }
 
-// Serve answers requests and deletes unused references until ctx ends, and then finishes the requests in progress.
+// Serve answers requests and deletes unused references until ctx ends, and then finishes the requests in progress,
+// unless the cause is restore.ErrOutdated.
 func Serve(ctx context.Context, config Config) error {
 	if isBackup, err := config.Catalog.IsBackup(ctx); isBackup {
 		return errors.New(`the catalog is a backup: run "gimbal-s3 finish-restore" first`)
@@ -178,7 +181,8 @@ func Serve(ctx context.Context, config Config) error {
 	if err := errors.Join(server.ShutDown(), <-served); errors.Is(err, context.DeadlineExceeded) {
 		config.Logger.Info("waiting for requests in progress", "request_count", b.activeRequestCount.Load())
 	}
-	for b.activeRequestCount.Load() > 0 {
+	// An outdated catalog would keep confirming the downloads of deleted objects.
+	for b.activeRequestCount.Load() > 0 && !errors.Is(context.Cause(ctx), restore.ErrOutdated) {
 		time.Sleep(shutdownPollInterval)
 	}
 	return nil

@@ -48,6 +48,7 @@ type Catalog struct {
 	// lastSequence is the last one that RecordArrival has issued in this process.
 	lastSequence  int64
 	sequenceMutex sync.Mutex
+	clock         atomic.Pointer[clockReading]
 	writeCount    atomic.Int64
 	eraSource     atomic.Pointer[func() uint32]
 }
@@ -146,8 +147,7 @@ func isUnresponsive(ctx context.Context, idle stdlib.ShouldPingParams) bool {
 
 var errFsyncDisabled = errors.New("PostgreSQL has fsync=off, expected on: a power loss would lose acknowledged objects")
 
-// configureSession frees the locks of an instance that is paused or cut off, and makes commits durable on the primary
-// and its synchronous replicas. The collector deletes content after a commit, so a crash must not undo one.
+// configureSession refuses a server without fsync, and sets the defaults of statements outside runTransaction.
 func configureSession(ctx context.Context, connection *pgx.Conn) error {
 	var isDurable bool
 	if err := connection.QueryRow(ctx, "SELECT current_setting('fsync') = 'on'").Scan(&isDurable); err != nil {
@@ -155,11 +155,17 @@ func configureSession(ctx context.Context, connection *pgx.Conn) error {
 	} else if !isDurable {
 		return errors.Join(errFsyncDisabled, connection.Close(ctx))
 	}
-	_, err := connection.Exec(ctx, fmt.Sprintf(`SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = %d;
-		SET default_transaction_isolation = 'read committed'; SET client_min_messages = warning;
-		SELECT set_config('synchronous_commit', 'on', FALSE) WHERE current_setting('synchronous_commit') <> 'remote_apply'`,
-		lockTimeout.Milliseconds()))
+	_, err := connection.Exec(ctx, fmt.Sprintf("SET lock_timeout = %d; SET default_transaction_isolation = 'read committed'; SELECT %s",
+		lockTimeout.Milliseconds(), formatCommitSettings(false)))
 	return err
+}
+
+// formatCommitSettings returns the SQL expressions that free the locks of an instance that is paused or cut off, and make commits
+// durable on the primary and its synchronous replicas. The collector deletes content after a commit, so a crash must not undo one.
+// Each transaction repeats them with isLocal, since a pooler may run it in another session.
+func formatCommitSettings(isLocal bool) string {
+	return fmt.Sprintf(`set_config('idle_in_transaction_session_timeout', '10s', %[1]t), set_config('client_min_messages', 'warning', %[1]t),
+		set_config('synchronous_commit', CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, %[1]t)`, isLocal)
 }
 
 func (c *Catalog) openSQLite(location string) error {

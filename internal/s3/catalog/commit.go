@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/versity/versitygw/s3err"
 )
@@ -102,6 +101,9 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 		if ordered.blobID = next.BlobID; next.IsPublic && next.FollowsBucket {
 			next.IsPublic, ordered.kind = !isPrivate(current), privacyKeepingOverwrite
 		}
+		if current != nil && next.ModifiedAt.Before(current.ModifiedAt) {
+			next.ModifiedAt = current.ModifiedAt
+		}
 		// A repeated completion has a higher sequence than the reference that it commits.
 		if name, _ := ParseName(next.Reference); name.Sequence < write.Order.Sequence {
 			if err := t.checkSequence(name.Sequence); err != nil {
@@ -176,7 +178,7 @@ func (t *transaction) replaceObject(bucket *Bucket, current, next *Object) error
 		}
 	}
 	if current != nil && (next == nil || next.Reference != current.Reference) {
-		if err := t.queueGarbage(bucket.Name, Reference{current.Reference, current.BlobID, bucket.Owner}, time.Now()); err != nil {
+		if err := t.queueGarbage(bucket.Name, Reference{current.Reference, current.BlobID, bucket.Owner}, t.catalog.GetLatestTime()); err != nil {
 			return err
 		}
 	}

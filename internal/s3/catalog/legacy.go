@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"time"
 )
 
 // A row of 81d8f49 has one reference. A private one is the object's retention reference. A public one is its grant, and the
@@ -95,7 +94,7 @@ func (c *Catalog) MigrateObject(ctx context.Context, bucket *Bucket, object *Obj
 			return err
 		case current == nil || current.Reference != object.Reference:
 			// The collector may have deleted the reference before it was added.
-			return t.queueGarbage(bucket.Name, Reference{object.Reference, object.BlobID, bucket.Owner}, time.Now())
+			return t.queueGarbage(bucket.Name, Reference{object.Reference, object.BlobID, bucket.Owner}, t.catalog.GetLatestTime())
 		case !current.IsLegacy:
 			return nil
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/xml"
 	"strings"
-	"time"
 )
 
 // MaxKeySize is S3's limit on the bytes of an object's key.
@@ -134,6 +133,6 @@ func (c *Catalog) ListUploads(ctx context.Context, bucket *Bucket, query Query) 
 	return listPage(query, func(start Position, rowCount int) ([]Upload, error) {
 		return queryRows[Upload](ctx, c, selectUploads+` WHERE bucket_id = $1 AND is_complete = FALSE
 			AND (object_key, id) >= ($2, $3) AND object_key < $4 AND expires_at > $5 ORDER BY object_key, id LIMIT $6`,
-			bucket.ID, start.Key, start.UploadID, getPrefixEnd(query.Prefix), time.Now(), rowCount)
+			bucket.ID, start.Key, start.UploadID, getPrefixEnd(query.Prefix), c.GetEarliestTime(), rowCount)
 	})
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -29,50 +28,17 @@ const (
 )
 
 var (
-	errMissingState = errors.New("the table catalog_state is empty")
 	// ErrOvertaken refuses a write that precedes the last one of its key. Clients retry it.
 	ErrOvertaken error = s3err.APIError{
 		Code: "ServiceUnavailable", HTTPStatusCode: http.StatusServiceUnavailable,
 		Description: "A request that arrived later, or has a later X-Amz-Date, has written the key.",
 	}
-	// ErrWriteExpired refuses a write whose sequence is below the catalog's minimum.
+	// ErrWriteExpired refuses a write whose sequence is below the catalog's minimum, or from before a step of its clock.
 	ErrWriteExpired error = s3err.APIError{
 		Code: "ServiceUnavailable", HTTPStatusCode: http.StatusServiceUnavailable,
-		Description: "The request began too long ago, or before a restore of the catalog.",
+		Description: "The request began too long ago, or before a restore of the catalog or a step of its clock.",
 	}
 )
-
-// Arrival describes the start of a request.
-type Arrival struct {
-	// Sequence exceeds that of every write that had committed, and is at least Time in Unix microseconds.
-	Sequence int64
-	// Time is from the clock of the catalog's machine, which all instances share.
-	Time time.Time
-}
-
-// sequenceBounds are the lower bounds of a new sequence.
-type sequenceBounds struct{ minimum, lastCommitted, clockMicroseconds int64 }
-
-func (b *sequenceBounds) getColumns() []any {
-	return []any{&b.minimum, &b.lastCommitted, &b.clockMicroseconds}
-}
-
-// RecordArrival issues the sequence of a request that begins now. It writes nothing.
-func (c *Catalog) RecordArrival(ctx context.Context) (Arrival, error) {
-	clock := "unixepoch('subsec')"
-	if c.isPostgres {
-		clock = "extract(epoch FROM clock_timestamp())"
-	}
-	bounds, err := queryRow[sequenceBounds](ctx, c, errMissingState, `SELECT min_sequence,
-		(SELECT coalesce(max(sequence), 0) FROM last_writes), CAST(`+clock+` * 1000000 AS BIGINT) FROM catalog_state`)
-	if err != nil {
-		return Arrival{}, err
-	}
-	c.sequenceMutex.Lock()
-	defer c.sequenceMutex.Unlock()
-	c.lastSequence = max(c.lastSequence+1, bounds.minimum, bounds.lastCommitted+1, bounds.clockMicroseconds)
-	return Arrival{c.lastSequence, time.UnixMicro(bounds.clockMicroseconds)}, nil
-}
 
 // Order orders a write among the others of its key.
 type Order struct {
@@ -81,17 +47,19 @@ type Order struct {
 	// SignedAt is in Unix seconds, or 0 for a presigned request.
 	SignedAt   int64
 	Invocation Invocation
-	// arrivedAt is in Unix seconds. It is not stored.
-	arrivedAt int64
+	// ReceivedAt, if set, is the instance's time directly after RecordArrival.
+	ReceivedAt time.Time
+	// arrivedAt is Arrival.Time.
+	arrivedAt time.Time
 }
 
 // GetOrder returns the order of a request with the X-Amz-Date signedAt, which is the zero time if it is presigned.
 func (a Arrival) GetOrder(accessKey string, signedAt time.Time) Order {
-	return Order{Sequence: a.Sequence, AccessKey: accessKey, SignedAt: max(min(signedAt.Unix(), a.Time.Unix()), 0), arrivedAt: a.Time.Unix()}
+	return Order{Sequence: a.Sequence, AccessKey: accessKey, SignedAt: max(min(signedAt.Unix(), a.Time.Unix()), 0), arrivedAt: a.Time}
 }
 
 // getLagSeconds returns the sum of the request's delay and the time by which its client's clock is slow.
-func (o Order) getLagSeconds() int64 { return o.arrivedAt - o.SignedAt }
+func (o Order) getLagSeconds() int64 { return o.arrivedAt.Unix() - o.SignedAt }
 
 // getDateDifference returns the seconds from the date of last to that of o, or 0 if they do not show an order. The dates of
 // different clients count only if o can be retried, since only a retry distinguishes a slow clock from a delay.
@@ -99,7 +67,8 @@ func (o Order) getDateDifference(last Order) int64 {
 	if o.SignedAt == 0 || !o.Invocation.canRetry() && (o.AccessKey != last.AccessKey || last.SignedAt == 0) {
 		return 0
 	}
-	difference := o.SignedAt - cmp.Or(last.SignedAt, min(time.UnixMicro(last.Sequence).Unix(), o.arrivedAt))
+	// Both dates have the same cap, in case the catalog's clock has stepped back.
+	difference := o.SignedAt - min(cmp.Or(last.SignedAt, time.UnixMicro(last.Sequence).Unix()), o.arrivedAt.Unix())
 	if max(difference, -difference) <= dateToleranceSeconds {
 		return 0
 	}
@@ -145,12 +114,6 @@ func findLastWrite(ctx context.Context, source querier, target writeTarget) (ord
 	return *last, nil
 }
 
-// IsOvertaken reports whether a write of key with a higher sequence than order has committed.
-func (c *Catalog) IsOvertaken(ctx context.Context, bucket *Bucket, key string, order Order) (bool, error) {
-	last, err := findLastWrite(ctx, c, writeTarget{bucket, key, ""})
-	return last.Sequence > order.Sequence, err
-}
-
 // writeAttempt is a write whose transaction has locked its target.
 type writeAttempt struct {
 	orderedWrite
@@ -183,7 +146,7 @@ func (w writeAttempt) followsOtherWrite(last orderedWrite, refused *invocationRe
 
 // orderWrite records write as the last one of target, reports that it succeeds without changing target, or refuses it.
 func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkipped bool, _ error) {
-	if err := t.checkSequence(write.Sequence); err != nil {
+	if err := t.checkOrder(write.Order); err != nil {
 		return false, err
 	}
 	record, err := t.findInvocation(target, write.Order)
@@ -200,7 +163,7 @@ func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkip
 		return false, err
 	}
 	if record != nil && record.provesClockOffset(write.Order, last) {
-		write.SignedAt = write.arrivedAt
+		write.SignedAt = write.arrivedAt.Unix()
 	}
 	isEarlier, dateDifference, lastKind := write.Sequence < last.Sequence, write.getDateDifference(last.Order), last.kind&^creationFlag
 	switch {
@@ -221,7 +184,9 @@ func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkip
 	if err != nil {
 		return false, err
 	}
-	return isSkipped, t.saveInvocation(target, write.Order, invocationRecord{recordedAt: time.Now().UnixMicro(), isCommitted: true, blobID: write.blobID})
+	return isSkipped, t.saveInvocation(target, write.Order, invocationRecord{
+		recordedAt: t.catalog.GetLatestTime().UnixMicro(), isCommitted: true, blobID: write.blobID,
+	})
 }
 
 func (t *transaction) saveLastWrite(target writeTarget, write orderedWrite) error {
@@ -233,10 +198,16 @@ func (t *transaction) saveLastWrite(target writeTarget, write orderedWrite) erro
 
 // checkSequence refuses a sequence below the minimum, which then stays unchanged until t ends.
 func (t *transaction) checkSequence(sequence int64) error {
+	return t.checkOrder(Order{Sequence: sequence})
+}
+
+// checkOrder is checkSequence, and also refuses a request during which the catalog's clock has stepped back.
+func (t *transaction) checkOrder(order Order) error {
 	if err := t.acquireLock(minSequenceLockID, true); err != nil {
 		return err
 	}
-	_, err := queryRow[number](t.ctx, t, ErrWriteExpired, "SELECT id FROM catalog_state WHERE min_sequence <= $1", sequence)
+	_, err := queryRow[number](t.ctx, t, ErrWriteExpired,
+		"SELECT id FROM catalog_state WHERE min_sequence <= $1 AND "+t.catalog.getClockExpression()+" >= $2", order.Sequence, order.getMinClock())
 	return err
 }
 

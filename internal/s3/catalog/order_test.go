@@ -137,9 +137,9 @@ func TestWriteIsRefusedOnceItsSuccessorIsForgotten(t *testing.T) {
 		require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
 		for _, age := range []time.Duration{maxWriteDuration - time.Minute, maxWriteDuration + 2*expiryStep} {
 			require.NoError(t, f.DeleteExpiredWrites(t.Context(), time.Now().Add(age)))
-			isOvertaken, err := f.IsOvertaken(t.Context(), f.bucket, "key", earlier.Order)
+			last, err := findLastWrite(t.Context(), f, writeTarget{f.bucket, "key", ""})
 			require.NoError(t, err)
-			require.Equal(t, age < maxWriteDuration, isOvertaken)
+			require.Equal(t, age < maxWriteDuration, last.Sequence > earlier.Order.Sequence)
 		}
 		require.ErrorIs(t, f.commitUpload(t.Context(), earlier), ErrWriteExpired)
 		// A repeated completion has a new order, but the reference of its first request.

@@ -50,7 +50,7 @@ func (e *Entry) getColumns() []any {
 func (t *transaction) queueEntry(bucketID int64, key string, grant Reference, isTombstone bool) error {
 	entry := Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: isTombstone}
 	return t.runStatement("INSERT INTO outbox VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
-		append(entry.getColumns(), time.Now().Add(ClaimDuration))...)
+		append(entry.getColumns(), t.catalog.GetEarliestTime().Add(ClaimDuration))...)
 }
 
 // endGrant replaces the adds of grant with a tombstone. No row may name grant afterwards.

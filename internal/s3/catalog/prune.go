@@ -96,11 +96,11 @@ func (c *Catalog) ReplaceRetentionReference(ctx context.Context, row ObjectRow, 
 			return err
 		}
 		if isReplaced = current != nil && current.Reference == row.Object.Reference; !isReplaced {
-			return t.queueGarbage(row.Bucket.Name, Reference{name, row.Object.BlobID, row.Bucket.Owner}, time.Now())
+			return t.queueGarbage(row.Bucket.Name, Reference{name, row.Object.BlobID, row.Bucket.Owner}, t.catalog.GetLatestTime())
 		}
 		next := *current
 		next.Reference, next.IsLegacy = name, false
-		if err := t.queueGarbage(row.Bucket.Name, Reference{current.Reference, current.BlobID, row.Bucket.Owner}, time.Now()); err != nil {
+		if err := t.queueGarbage(row.Bucket.Name, Reference{current.Reference, current.BlobID, row.Bucket.Owner}, t.catalog.GetLatestTime()); err != nil {
 			return err
 		}
 		return t.saveObject(&row.Bucket, &next)

@@ -78,7 +78,8 @@ func (t *transaction) acquireSlot() error {
 	deadline, _ := t.ctx.Deadline() // runTransaction sets one.
 	timeout := max(min(time.Until(deadline), lockTimeout), time.Millisecond)
 	return t.requireChange(errFsyncDisabled,
-		"SELECT ("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE) WHERE current_setting('fsync') = 'on'",
+		"SELECT ("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE), "+formatCommitSettings(true)+
+			" WHERE current_setting('fsync') = 'on'",
 		t.catalog.sessionLockID, 2*postgresPoolSize, timeout.Milliseconds())
 }
 
@@ -111,7 +112,8 @@ func waitForRecoveredCommits(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	// All callers write the same row, so that only one session waits for the replicas, and the others end at lock_timeout.
-	_, err := connection.Exec(ctx, formatBarrierWrite("SELECT -1"))
+	// The statements of one call share a transaction.
+	_, err := connection.Exec(ctx, "SELECT "+formatCommitSettings(true)+"; "+formatBarrierWrite("SELECT -1"))
 	if err := cmp.Or(err, takeWarning(connection)); err != nil {
 		return fmt.Errorf("wait for the synchronous replicas before the first read: %w", err)
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"time"
 )
 
 // restoreBatchSize is the number of queued references or uploads that a restore changes in one transaction.
@@ -71,7 +70,7 @@ func (c *Catalog) FinishRestore(ctx context.Context) error {
 	if err := c.keepOrphans(ctx); err != nil {
 		return err
 	}
-	now := time.Now()
+	now := c.GetLatestTime()
 	if err := c.repeatStatement(ctx, `UPDATE garbage SET released_at = $2 WHERE (reference, blob_id) IN (
 		SELECT reference, blob_id FROM garbage WHERE released_at < $2 LIMIT $1)`, now); err != nil {
 		return err

@@ -74,7 +74,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, bucket *Bucket, upload *Uplo
 func (c *Catalog) GetUpload(ctx context.Context, bucket *Bucket, key, id string) (*Upload, error) {
 	return queryRow[Upload](ctx, c, s3err.GetNoSuchUploadErr(id),
 		selectUploads+" WHERE id = $1 AND bucket_id = $2 AND object_key = $3 AND expires_at > $4",
-		id, bucket.ID, key, time.Now())
+		id, bucket.ID, key, c.GetEarliestTime())
 }
 
 // SelectEndedUploads returns those of ids that name no upload in progress.
@@ -188,5 +188,5 @@ func (t *transaction) deleteParts(bucket *Bucket, upload *Upload) error {
 // DeleteExpiredUploads removes up to limit expired uploads. The references of their parts expire by themselves.
 func (c *Catalog) DeleteExpiredUploads(ctx context.Context, limit int) error {
 	return c.runStatement(ctx,
-		"DELETE FROM uploads WHERE id IN (SELECT id FROM uploads WHERE expires_at <= $1 LIMIT $2)", time.Now(), limit)
+		"DELETE FROM uploads WHERE id IN (SELECT id FROM uploads WHERE expires_at <= $1 LIMIT $2)", c.GetEarliestTime(), limit)
 }

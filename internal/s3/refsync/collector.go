@@ -26,7 +26,7 @@ func NewCollector(source *catalog.Catalog, cluster Cluster, retention time.Durat
 func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
 	queue[catalog.Reference]{
 		concurrency: garbageConcurrency, failureMessage: "deleting an unused reference failed, and will be retried",
-		claim: c.claimGarbage, execute: c.deleteGarbage,
+		getTime: c.catalog.GetEarliestTime, claim: c.claimGarbage, execute: c.deleteGarbage,
 	}.run(ctx, logger)
 }
 
@@ -43,5 +43,5 @@ func (c *Collector) deleteGarbage(ctx context.Context, reference catalog.Referen
 
 // CountDueGarbage returns the number of references whose retention period has ended.
 func (c *Collector) CountDueGarbage(ctx context.Context) (int64, error) {
-	return c.catalog.CountGarbage(ctx, time.Now().Add(-c.retention))
+	return c.catalog.CountGarbage(ctx, c.catalog.GetEarliestTime().Add(-c.retention))
 }

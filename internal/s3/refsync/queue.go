@@ -18,6 +18,7 @@ const pollInterval = time.Second
 type queue[T comparable] struct {
 	concurrency    int
 	failureMessage string
+	getTime        func() time.Time
 	claim          func(ctx context.Context, now time.Time, limit int) ([]T, error)
 	execute        func(context.Context, T) error
 }
@@ -34,7 +35,7 @@ func (q queue[T]) run(ctx context.Context, logger *slog.Logger) {
 		}
 	}
 	for {
-		rows, err := q.claim(ctx, time.Now(), q.concurrency)
+		rows, err := q.claim(ctx, q.getTime(), q.concurrency)
 		logFailure(err)
 		for _, row := range rows {
 			if _, isRunning := running.LoadOrStore(row, true); isRunning {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// identityConcurrency is the number of identifying records that a check reads at a time.
-const identityConcurrency = 32
+const (
+	// identityConcurrency is the number of identifying records that a check reads at a time.
+	identityConcurrency = 32
+	// markTimeout bounds the time for which an outdated catalog serves while it is being marked.
+	markTimeout = 3 * time.Second
+)
 
 // ErrOutdated refuses a catalog that lacks writes which the cluster has seen.
 var ErrOutdated = errors.New(`the catalog is an outdated copy: the cluster has recorded a later state of it. ` +
@@ -32,7 +37,7 @@ type Check struct {
 }
 
 // VerifyCatalog returns nil only if the cluster has shown that the catalog is current. If it has shown the opposite, the
-// result is ErrOutdated, and the catalog is marked as a backup.
+// result is ErrOutdated, and the catalog is marked as a backup unless it refuses writes.
 func (c Check) VerifyCatalog(ctx context.Context) error {
 	_, _, err := c.findCheckpoint(ctx)
 	return err
@@ -40,11 +45,6 @@ func (c Check) VerifyCatalog(ctx context.Context) error {
 
 // findCheckpoint is VerifyCatalog, and also returns the checkpoint and whether the cluster has it.
 func (c Check) findCheckpoint(ctx context.Context) (_ *catalog.Checkpoint, isStored bool, _ error) {
-	// Another instance may replace the checkpoint during the lookup, so its end counts only if the catalog still names it.
-	confirmOutdated := c.Catalog.MarkOutdated
-	if c.IsDryRun {
-		confirmOutdated = c.Catalog.IsCheckpointCurrent
-	}
 	for {
 		checkpoint, err := c.Catalog.GetCheckpoint(ctx)
 		if err != nil {
@@ -53,12 +53,25 @@ func (c Check) findCheckpoint(ctx context.Context) (_ *catalog.Checkpoint, isSto
 		if state, err := c.lookUpCheckpoint(ctx, checkpoint); state != "ended" {
 			return checkpoint, state == "live", err
 		}
-		if isOutdated, err := confirmOutdated(ctx, checkpoint); err != nil {
+		if isOutdated, err := c.confirmOutdated(ctx, checkpoint); err != nil {
 			return nil, false, err
 		} else if isOutdated {
 			return nil, false, ErrOutdated
 		}
 	}
+}
+
+// confirmOutdated reports whether the catalog still names ended, which another instance may have replaced during its lookup. A read
+// decides if the mark fails, as on a former primary, whose commits wait for the promoted replica.
+func (c Check) confirmOutdated(ctx context.Context, ended *catalog.Checkpoint) (bool, error) {
+	if !c.IsDryRun {
+		markContext, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		if isOutdated, err := c.Catalog.MarkOutdated(markContext, ended); err == nil {
+			return isOutdated, nil
+		}
+	}
+	return c.Catalog.IsCheckpointCurrent(ctx, ended)
 }
 
 // lookUpCheckpoint returns "ended" for the checkpoint of an outdated catalog, and otherwise "live", "absent" or an error.

@@ -20,12 +20,13 @@ func Prune(ctx context.Context, config Config, minAge time.Duration) (Summary, e
 	} else if isBackup {
 		return Summary{}, errors.New("the catalog is a backup: run finish-restore instead")
 	}
-	arrival, err := config.Catalog.RecordArrival(ctx)
-	if err != nil {
-		return Summary{}, err
-	}
-	minSequence := arrival.Sequence - minAge.Microseconds()
-	if !config.IsDryRun {
+	minSequence := config.Catalog.GetTime().Add(-minAge).UnixMicro()
+	if !config.IsDryRun { // RecordArrival may write, and needs the current schema.
+		arrival, err := config.Catalog.RecordArrival(ctx)
+		if err != nil {
+			return Summary{}, err
+		}
+		minSequence = arrival.Sequence - minAge.Microseconds()
 		if err := config.Catalog.RaiseMinSequence(ctx, minSequence); err != nil {
 			return Summary{}, err
 		}
