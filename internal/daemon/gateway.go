@@ -103,7 +103,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	handlerConfig.Copies, handlerConfig.Downloader, handlerConfig.Uploader = copies, downloader, uploader
 	handlerConfig.Agent, handlerConfig.Blocklist, handlerConfig.MaxBlobSize = agent, agent, int64(config.MaxBlobSize)
 	handlerConfig.CheckReadiness, handlerConfig.ReachesShards = monitor.CheckReadiness, monitor.ReachesShards
-	handlerConfig.Now, handlerConfig.GetEarliestTime = clock.GetTime, clock.GetEarliestTime
+	handlerConfig.Now, handlerConfig.GetEarliestTime, handlerConfig.GetTimeBounds = clock.GetTime, clock.GetEarliestTime, clock.GetTimeBounds
 	handlerConfig.Revocations, handlerConfig.WriterKey = revocations, p.identity.SigningKey
 	handler := gateway.New(handlerConfig)
 	defer handler.Close()

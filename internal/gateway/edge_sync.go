@@ -41,7 +41,8 @@ func (g *Gateway) serveEdgeSync(ctx context.Context, call *rpc.Call) error {
 			signedCommittee = current.Bytes()
 		}
 		if reply.Policy != nil || signedCommittee != nil || ctx.Err() != nil {
-			reply.LatestUnixMilli, reply.EarliestUnixMilli = g.config.Now().UnixMilli(), g.config.GetEarliestTime().UnixMilli()
+			earliest, latest := g.config.GetTimeBounds()
+			reply.LatestUnixMilli, reply.EarliestUnixMilli = latest.UnixMilli(), earliest.UnixMilli()
 			return call.Send(codec.Marshal(reply), signedCommittee)
 		}
 		select {

@@ -46,7 +46,7 @@ type Config struct {
 	// ID is the name of the process, from which clients compute the owners of blobs.
 	ID string
 	// A gateway has a Downloader and an Uploader. An edge has an Upstream instead, which also sets Blocklist,
-	// CheckReadiness, Now and GetEarliestTime.
+	// CheckReadiness and the clocks.
 	Downloader fetch.Downloader
 	Uploader   Uploader
 	Upstream   *edge.Upstream
@@ -87,6 +87,8 @@ type Config struct {
 	GetCoreTime func() time.Duration // as for admission.New
 	// GetEarliestTime is a lower bound of the time, where Now is an upper bound. nil means Now.
 	GetEarliestTime func() time.Time
+	// GetTimeBounds is wire.ExpiryClock.GetTimeBounds, for signed tokens and edges. nil means GetEarliestTime and Now.
+	GetTimeBounds func() (earliest, latest time.Time)
 	// TrustedProxies may name the client in X-Forwarded-For, and the request in X-Request-Id.
 	TrustedProxies []netip.Prefix
 	Logger         *slog.Logger
@@ -131,6 +133,9 @@ func New(config Config) *Gateway {
 	origin := fetch.NewNodeOrigin(config.Downloader)
 	if u := config.Upstream; u != nil {
 		origin, config.Blocklist, config.CheckReadiness, config.Now, config.GetEarliestTime = u, u, u.CheckReadiness, u.GetTime, u.GetEarliestTime
+		config.GetTimeBounds = u.GetTimeBounds
+	} else if config.GetTimeBounds == nil {
+		config.GetTimeBounds = func() (earliest, latest time.Time) { return config.GetEarliestTime(), config.Now() }
 	}
 	g := &Gateway{config: config, origin: origin, metrics: newMetrics(config.Registerer), refusalLog: rate.Sometimes{Interval: time.Second}}
 	g.forwarded.sessions, g.verifier = map[sessionKey]*forwardSession{}, verifier.New(config.Issuers)

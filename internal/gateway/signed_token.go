@@ -70,7 +70,8 @@ func (g *Gateway) verifySignedToken(ctx context.Context, presented credentials) 
 	sender := verifier.Sender{Address: httpserver.GetClientKey(presented.client), Connection: presented.connection}
 	token, err := g.verifier.VerifyToken(ctx, presented.secret, sender)
 	if err == nil {
-		err = token.CheckTime(g.config.GetEarliestTime(), g.config.Now(), presented.gracePeriod)
+		earliest, latest := g.config.GetTimeBounds()
+		err = token.CheckTime(earliest, latest, presented.gracePeriod)
 	}
 	return token, classifyTokenError(err)
 }

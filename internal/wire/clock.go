@@ -17,6 +17,8 @@ const (
 	clockRetryDelay   = 5 * time.Second
 	// clockSampleTimeout also bounds how far a sample lags behind the nodes' clocks.
 	clockSampleTimeout = time.Second
+	// MaxClockSpread is the largest difference between two clocks, or bounds of the time, that counts as agreement.
+	MaxClockSpread = 2 * time.Second
 )
 
 // ExpiryClock is a gateway's wall clock, corrected while it is behind the nodes' clocks. Without it, such a
@@ -24,7 +26,15 @@ const (
 type ExpiryClock struct {
 	client      *Client
 	getWallTime func() time.Time
-	sample      atomic.Pointer[ClockReading]
+	sample      atomic.Pointer[clockSample]
+}
+
+type clockSample struct {
+	ClockReading
+	// wallTime is the wall clock at arrivalTime.
+	wallTime time.Time
+	// hasQuorum means that 2f + 1 shards voted, so that the reading lies between two honest ones.
+	hasQuorum bool
 }
 
 // NewExpiryClock returns a clock whose caller must call Run.
@@ -55,6 +65,23 @@ func (c *ExpiryClock) GetEarliestTime() time.Time {
 	return wait.GetLaterTime(earliest, time.UnixMilli(0))
 }
 
+// GetTimeBounds returns GetEarliestTime and GetTime, unless a quorum has shown the wall clock to be wrong. It then returns the
+// bounds of the nodes' time alone. It is safe for concurrent use.
+func (c *ExpiryClock) GetTimeBounds() (earliest, latest time.Time) {
+	sample := c.sample.Load()
+	earliest, latest = c.GetEarliestTime(), c.GetTime()
+	if latest.Sub(earliest) <= MaxClockSpread || sample == nil || !sample.hasQuorum || c.mayHaveMissedTime(sample) {
+		return earliest, latest
+	}
+	earliest = sample.GetTimeAt(time.Now())
+	return earliest, earliest.Add(clockSampleTimeout)
+}
+
+// mayHaveMissedTime reports whether the wall clock has outrun the monotonic one since sample, as it does in a suspension of the machine.
+func (c *ExpiryClock) mayHaveMissedTime(sample *clockSample) bool {
+	return c.getWallTime().Round(0).Sub(sample.wallTime)-time.Since(sample.arrivalTime) > clockSampleTimeout
+}
+
 // Run samples the nodes' time until ctx ends, from the first committee on.
 func (c *ExpiryClock) Run(ctx context.Context) {
 	if c.client.agent.WaitForEpoch(ctx, 1); ctx.Err() != nil {
@@ -62,7 +89,10 @@ func (c *ExpiryClock) Run(ctx context.Context) {
 	}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		if c.takeSample(ctx) == nil {
-			delay = clockSamplePeriod
+			sample := c.sample.Load()
+			for delay = 0; time.Since(sample.arrivalTime) < clockSamplePeriod && !c.mayHaveMissedTime(sample) && ctx.Err() == nil; {
+				wait.Sleep(ctx, time.Second)
+			}
 		} else if c.sample.Load() != nil {
 			delay = clockRetryDelay
 		}
@@ -80,7 +110,8 @@ func (c *ExpiryClock) takeSample(ctx context.Context) error {
 	})
 	// Reads need only f + 1 shards. A liar among so few can put the sample ahead, but no further than having none.
 	if err == nil || c.sample.Load() == nil && len(tally.clocks) >= tally.Committee.Params.GetDecodeThreshold() {
-		c.sample.Store(&ClockReading{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now()})
+		reading := ClockReading{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now()}
+		c.sample.Store(&clockSample{ClockReading: reading, wallTime: c.getWallTime().Round(0), hasQuorum: err == nil})
 	}
 	return err
 }

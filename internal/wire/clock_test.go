@@ -23,7 +23,7 @@ func TestOneLiarCannotKeepAnExpiredRecordLive(t *testing.T) {
 				tally.addVote(committee.NewShardSet(shard), Vote{Clock: clock}, 0)
 			}
 			clock := NewExpiryClock(nil, func() time.Time { return time.UnixMilli(0) })
-			clock.sample.Store(&ClockReading{nodeTime: tally.GetNodeTime(), arrivalTime: time.Now().Add(-time.Second)})
+			clock.sample.Store(&clockSample{ClockReading: ClockReading{tally.GetNodeTime(), time.Now().Add(-time.Second)}})
 			require.True(t, blob.Record{ExpiresAt: honestClock}.IsExpired(clock.GetTime()), clocks)
 			require.False(t, blob.Record{ExpiresAt: blob.NoExpiry}.IsExpired(clock.GetTime()), clocks)
 			if len(clocks) == cluster.Committee.Params.GetQuorum() {
@@ -38,7 +38,7 @@ func TestEarliestTimeIsAheadOfNeitherClock(t *testing.T) {
 		for _, offset := range []time.Duration{-time.Hour, 0, time.Hour} {
 			clock := NewExpiryClock(nil, func() time.Time { return time.Now().Add(offset) })
 			require.Zero(t, clock.GetEarliestTime().UnixMilli())
-			clock.sample.Store(&ClockReading{nodeTime: time.Now(), arrivalTime: time.Now()})
+			clock.sample.Store(&clockSample{ClockReading: ClockReading{time.Now(), time.Now()}})
 			time.Sleep(time.Minute)
 			require.WithinDuration(t, time.Now().Add(min(offset, 0)), clock.GetEarliestTime(), 0)
 		}

@@ -54,7 +54,7 @@ type EdgeSyncReply struct {
 	PolicyAge time.Duration `cbor:"6,keyasint,omitempty"`
 	// IsPolicyConfirmed means that the gateway accepts tokens.
 	IsPolicyConfirmed bool `cbor:"3,keyasint,omitempty"`
-	// LatestUnixMilli and EarliestUnixMilli are the readings of the gateway's ExpiryClock.
+	// LatestUnixMilli and EarliestUnixMilli are the gateway's ExpiryClock.GetTimeBounds.
 	LatestUnixMilli   int64 `cbor:"4,keyasint"`
 	EarliestUnixMilli int64 `cbor:"5,keyasint"`
 }

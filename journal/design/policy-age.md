@@ -39,6 +39,9 @@ accepted any one node's answer for 25 s, which weakened the promise from 10 s to
 - **`block` exits 1** if a gateway is down while more than `f` shards of a partition are, since it cannot tell that from a partition. The change is stored all the same.
 - A hit reads the clock once per check, as before.
 
+On real processes, with 4 nodes, one run each: no read failed at a gateway or its edge while the controllers were paused for 20 s, also together with two nodes, while the edge's disk hung, or
+right after a pause of 12 s of either. Cut off together with one node, they served a blocked blob until 5.7 s after the command.
+
 ## What cannot be fixed
 
 A gateway that is cut off together with `f + 1` shards sees exactly what it sees when the controllers and all other nodes have crashed, and it must serve reads then. So it keeps its

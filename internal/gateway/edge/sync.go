@@ -33,12 +33,22 @@ const (
 	syncRetryDelay                        = 20 * time.Millisecond
 )
 
-// policyLease is the latest reply to a sync.
+// policyLease is the time in a reply to a sync.
 type policyLease struct {
 	// startTime is no later than the moment that the reply describes, and arrivalTime no earlier.
 	startTime, arrivalTime time.Time
 	// latestTime and earliestTime bound the nodes' time at that moment.
 	latestTime, earliestTime time.Time
+}
+
+// supersedes prefers a recent reply that knows the time to a later one from a gateway that does not.
+func (l *policyLease) supersedes(previous *policyLease) bool {
+	return l.startTime.After(previous.startTime) &&
+		(l.isTimeKnown() || !previous.isTimeKnown() || wait.GetAge(previous.startTime) >= policyLeaseDuration)
+}
+
+func (l *policyLease) isTimeKnown() bool {
+	return l.latestTime.Sub(l.earliestTime) <= wire.MaxClockSpread
 }
 
 var maxExpiryTime = time.UnixMilli(blob.NoExpiry - 1)
@@ -50,12 +60,19 @@ func (u *Upstream) WaitForPolicy() bool { return u.config.Agent.WaitForPolicy() 
 func (u *Upstream) IsBlocked(id blob.ID) bool { return u.config.Agent.IsBlocked(id) }
 
 // GetTime is wire.ExpiryClock.GetTime, from the clock of a gateway.
-func (u *Upstream) GetTime() time.Time {
+func (u *Upstream) GetTime() time.Time { return wait.GetLaterTime(time.Now(), u.getLatestTime()) }
+
+// GetTimeBounds is wire.ExpiryClock.GetTimeBounds, from the clock of a gateway. The edge's wall clock has no part in it.
+func (u *Upstream) GetTimeBounds() (earliest, latest time.Time) {
+	return u.GetEarliestTime(), u.getLatestTime()
+}
+
+func (u *Upstream) getLatestTime() time.Time {
 	lease := u.lease.Load()
 	if lease == nil || !lease.latestTime.Before(maxExpiryTime.Add(-24*time.Hour)) {
 		return maxExpiryTime
 	}
-	return wait.GetLaterTime(time.Now(), lease.latestTime.Add(time.Since(lease.startTime)))
+	return lease.latestTime.Add(wait.GetAge(lease.startTime))
 }
 
 // GetEarliestTime is wire.ExpiryClock.GetEarliestTime, from the clock of a gateway.
@@ -150,7 +167,7 @@ func (u *Upstream) acceptSyncReply(part rpc.Part, sendTime time.Time) error {
 		startTime: sendTime.Add(min(reply.HoldTime, now.Sub(sendTime))), arrivalTime: now,
 		latestTime: time.UnixMilli(min(reply.LatestUnixMilli, blob.NoExpiry-2) + 1), earliestTime: time.UnixMilli(reply.EarliestUnixMilli),
 	}
-	if previous := u.lease.Load(); previous == nil || lease.startTime.After(previous.startTime) {
+	if previous := u.lease.Load(); previous == nil || lease.supersedes(previous) {
 		u.lease.CompareAndSwap(previous, lease)
 	}
 	agent.RenewPolicy(lease.startTime.Add(-max(reply.PolicyAge, membership.MaxPolicyAge-policyLeaseDuration)))

@@ -15,13 +15,12 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/signedtoken"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const (
 	// leeway applies to exp and nbf.
 	leeway = time.Second
-	// maxClockSpread is the largest difference between the bounds of the time that counts as a working clock.
-	maxClockSpread = 2 * time.Second
 )
 
 // The errors that say nothing of the token, besides membership.ErrNoPolicy. Any other means that it is invalid.
@@ -132,7 +131,7 @@ func (t *Token) CheckTime(earliestTime, latestTime time.Time, gracePeriod time.D
 	switch {
 	case !isEarly && !isLate:
 		return nil
-	case latestTime.Sub(earliestTime) > maxClockSpread && !latestTime.Before(startTime) && earliestTime.Before(endTime):
+	case latestTime.Sub(earliestTime) > wire.MaxClockSpread && !latestTime.Before(startTime) && earliestTime.Before(endTime):
 		return ErrUnknownTime
 	case latestTime.Before(startTime) || !isLate:
 		return fmt.Errorf("the token is not valid before %s", t.NotBefore.UTC().Format(time.RFC3339))
