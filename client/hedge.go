@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/route"
 )
 
-// maxGatewayCount limits the gateways that one attempt of a read is sent to. Those that refuse the connection do not count.
+// maxGatewayCount limits the gateways that one attempt of a read is sent to. Those that are silent or refuse the connection do not count.
 const maxGatewayCount = 3
 
 // hedgedRead is one attempt of a read by a client with several URLs. It asks a further gateway if one is silent and, with
@@ -26,9 +26,9 @@ type hedgedRead struct {
 	calls   []*call
 	tried   []*route.Gateway
 	results chan *call
-	// openCount counts the calls without a result, and unreachableCount those that had no response.
-	openCount, unreachableCount int
-	hasUnavailable              bool
+	// openCount counts the calls without a result.
+	openCount      int
+	hasUnavailable bool
 }
 
 // call is the request of a hedgedRead to one gateway.
@@ -66,6 +66,7 @@ func (c *Client) openRead(ctx context.Context, baseURL string, r *request, offse
 		winner.endCall()
 		return nil, winner.err
 	}
+	r.refusedSubstitutes = nil
 	h.recordOutcome(winner)
 	winner.response.Body = newRoutedBody(h, winner)
 	return winner.response, nil
@@ -148,9 +149,20 @@ func (h *hedgedRead) cancelOtherCalls(winner *call) {
 
 // selectSubstitute returns the gateway to ask next, or nil.
 func (h *hedgedRead) selectSubstitute() (*gateway, route.State) {
-	if len(h.calls)-h.unreachableCount >= maxGatewayCount {
+	reachedCount := 0
+	for _, c := range h.calls {
+		if c.getState() != route.StateUnreachable {
+			reachedCount++
+		}
+	}
+	if reachedCount >= maxGatewayCount {
 		return nil, route.StateUnreachable
 	}
+	// The owner keeps its fetch for the retry, but a substitute that has refused may be cut off together with it.
+	if substitute, state := h.selectGateway(h.key, h.firstIndex, slices.Concat(h.tried, h.request.refusedSubstitutes)); state != route.StateUnreachable {
+		return substitute, state
+	}
+	h.request.refusedSubstitutes = nil
 	return h.selectGateway(h.key, h.firstIndex, h.tried)
 }
 
@@ -173,11 +185,11 @@ func (h *hedgedRead) replaceFailedCall(ctx context.Context, failed *call, isNetw
 	switch {
 	case isNetwork:
 		failed.setState(route.StateUnreachable)
-		h.unreachableCount++
 	case isOverloadRefusal(failed.err):
 		failed.addOutcome(true)
 		return
 	case h.hasUnavailable:
+		h.request.refusedSubstitutes = append(h.request.refusedSubstitutes, failed.route)
 		return
 	}
 	h.hasUnavailable = h.hasUnavailable || !isNetwork

@@ -41,6 +41,8 @@ type request struct {
 	probedUploadID string
 	// downloadURL is the base URL of the latest request of a RangeReader, whose body outlives its attempt.
 	downloadURL string
+	// refusedSubstitutes are the gateways that earlier attempts of a routed read have asked after its owner, in vain.
+	refusedSubstitutes []*route.Gateway
 	// silenceBackoff is how often the timeout is doubled after which a routedBody leaves a silent gateway.
 	silenceBackoff int
 	// reservations and isIndeterminate are the state of sendWrite.

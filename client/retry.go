@@ -55,7 +55,11 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 		// An overloaded gateway keeps its fetches for the retry. Any other may be cut off from the nodes.
 		// A download may fail on a gateway that the client has already left.
 		if !isOverloaded && cmp.Or(r.downloadURL, baseURL) == baseURL {
-			c.urlIndex.CompareAndSwap(urlIndex, urlIndex+1)
+			nextIndex := urlIndex + 1
+			if c.router != nil && r.isWrite() && isTimeout(err) {
+				nextIndex = c.router.skipSilentGateways(ctx, nextIndex)
+			}
+			c.urlIndex.CompareAndSwap(urlIndex, nextIndex)
 		}
 		if c.config.RetryBudget > 0 && isTimeout(err) && r.group.waitForOtherUpload(ctx) {
 			failureCount, backoffDelay = -1, 0

@@ -183,6 +183,29 @@ func (r *router) selectGateway(key route.Key, firstIndex int, tried []*route.Gat
 	return best, route.StateUnreachable
 }
 
+// skipSilentGateways probes the gateways from firstIndex on, and returns the index of the first that answers, or else firstIndex.
+// A write has no hedge, so each silent one would cost it a stall timeout. It omits the gateway before firstIndex, which has just timed out.
+func (r *router) skipSilentGateways(ctx context.Context, firstIndex uint32) uint32 {
+	if len(r.gateways) <= 2 {
+		return firstIndex
+	}
+	states := make([]chan route.State, len(r.gateways)-1)
+	for offset := range states {
+		states[offset] = make(chan route.State, 1)
+		go func() { states[offset] <- r.gateways[(int(firstIndex)+offset)%len(r.gateways)].sendProbe() }()
+	}
+	for offset := range states {
+		select {
+		case state := <-states[offset]:
+			if state != route.StateUnreachable {
+				return firstIndex + uint32(offset)
+			}
+		case <-ctx.Done():
+		}
+	}
+	return firstIndex
+}
+
 func (g *gateway) getState() route.State { return g.selector.GetState(g.route) }
 
 // setState applies until a probe is answered.

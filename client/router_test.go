@@ -72,7 +72,7 @@ func (c *routedCluster) waitAtGateway(ctx context.Context, index int, delay time
 	for wait.Sleep(ctx, delay) && c.getFault(index).isPaused {
 		delay = 10 * time.Millisecond
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 func (c *routedCluster) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -35,6 +35,7 @@ export class Download {
   #parts: Blob[] = [];
   #chunks: Uint8Array<ArrayBuffer>[] = [];
   #bufferedBytes = 0;
+  #refusalCount = 0;
   #type = "application/octet-stream";
   /**
    * Whether the last response had neither a length nor a body. Without TLS, Chromium passes on, and may cache, a
@@ -65,7 +66,7 @@ export class Download {
     const { signal, stallTimeoutMs } = this.settings;
     // A repeated request is last in the browser's queue, so it waits twice as long.
     for (let responseTimeoutMs = stallTimeoutMs; ; responseTimeoutMs *= 2) {
-      const route = this.router.selectRoute(this.id, this.#receivedBytes);
+      const route = this.router.selectRoute(this.id, this.#receivedBytes, this.#refusalCount);
       const watchdog = new Watchdog(route.owner.baseUrl, stallTimeoutMs, responseTimeoutMs, route.owner.probe);
       try {
         return await this.#sendRequest(route, watchdog);
@@ -105,8 +106,10 @@ export class Download {
         return true; // No byte is missing. The hash decides whether those received are the blob.
       }
       if (!response.ok || !response.body) {
+        this.#refusalCount++;
         throw createStatusError(response);
       }
+      this.#refusalCount = 0;
       const reader = response.body.getReader();
       const end = offset === 0 || response.status === 206 ? chunkEnd : Infinity;
       return await this.#receive(response, end, async () => (await awaitNetwork(reader.read())).value);

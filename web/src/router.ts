@@ -52,12 +52,13 @@ export class Router {
     }
   }
 
-  selectRoute(id: string, offset: number): Route {
+  /** Each of a read's `refusalCount` refused attempts moves its substitute on, since that may be cut off together with the owner. */
+  selectRoute(id: string, offset: number, refusalCount = 0): Route {
     const key = mixBits(BigInt(`0x${id.slice(32, 48)}`) + BigInt(Math.floor(offset / chunkSize)));
     const getRank = (gateway: Gateway) => mixBits(key ^ gateway.seed) - (gateway.isSuspended ? 1n << 64n : 0n);
     const ranked = this.#gateways.map((gateway) => ({ gateway, rank: getRank(gateway) }));
-    const [owner, substitute] = ranked.sort((a, b) => Number(b.rank - a.rank)).map(({ gateway }) => gateway);
-    return { owner: owner as Gateway, substitute };
+    const [owner, ...others] = ranked.sort((a, b) => Number(b.rank - a.rank)).map(({ gateway }) => gateway);
+    return { owner: owner as Gateway, substitute: others[refusalCount % others.length] };
   }
 
   /** Resolves to the first usable response, or else to the owner's outcome. It sets `route.owner` to the gateway that answered. */

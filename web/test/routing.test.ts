@@ -20,7 +20,7 @@ beforeAll(async () => {
 });
 afterAll(() => Promise.all([browser?.close(), site?.stop()]));
 
-type Fault = "paused" | "reset" | "unavailable";
+type Fault = "paused" | "reset" | "unavailable" | "cut off";
 
 /** Serves `content` from three gateways, and opens a page that has their `client`. */
 async function startGateways(content: Buffer, faults: Record<string, Fault> = {}) {
@@ -34,8 +34,10 @@ async function startGateways(content: Buffer, faults: Record<string, Fault> = {}
       const body = content.subarray(Number(first), Number(last) + 1);
       if (faults[name] === "reset") {
         response.destroy();
-      } else if (faults[name] === "unavailable") {
-        response.writeHead(503, { ...headers, "Retry-After": "40" }).end('{"code":"unavailable"}');
+      } else if (faults[name] === "unavailable" || faults[name] === "cut off") {
+        response
+          .writeHead(503, { ...headers, "Retry-After": faults[name] === "cut off" ? "1" : "40" })
+          .end('{"code":"unavailable"}');
       } else if (!faults[name]) {
         const range = `bytes ${first}-${Number(first) + body.length - 1}/${content.length}`;
         const position = { "Content-Length": body.length, "Content-Range": range };
@@ -87,4 +89,13 @@ test.each<Fault>(["paused", "reset", "unavailable"])("an owner that is %s is hed
   expect(await page.evaluate((id) => client.getUrl(id), id)).toContain(`${urls[substitute?.baseUrl ?? ""]}/`);
   expect(await getSize(page, id)).toBe(content.length);
   expect(requests).not.toContain(owner.baseUrl);
+});
+
+// Bug 7266.
+test("a retry asks another substitute", async () => {
+  const content = randomBytes(1000);
+  const id = await blake3(content);
+  const { owner, substitute } = router.selectRoute(id, 0);
+  const { page } = await startGateways(content, { [owner.baseUrl]: "cut off", [substitute?.baseUrl ?? ""]: "cut off" });
+  expect(await getSize(page, id)).toBe(content.length);
 });
