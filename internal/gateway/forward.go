@@ -23,6 +23,9 @@ func (g *Gateway) forwardRequest(w *responseWriter, r *http.Request) error {
 		declared[name] = []string{""}
 	}
 	registerDigestTrailers(r)
+	if g.isProxied(r) {
+		r.Header.Add("Forwarded", "for=unknown") // The gateway does not see the connection of r.
+	}
 	body := &bodyReader{ReadCloser: r.Body, w: w, checkAccess: func() error { return nil }}
 	request := edge.ForwardedRequest{
 		Head: wire.ForwardRequest{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,6 +20,8 @@ const (
 	eraHeader         = "X-Era"
 )
 
+var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For"}
+
 var errReservationRequired = &apiError{http.StatusPreconditionRequired, "reservation_required",
 	"repeat the request, and add the value of this response's " + reservationHeader + " header to the request's"}
 
@@ -26,7 +29,7 @@ var errReservationOvertaken = &apiError{http.StatusPreconditionRequired, "reserv
 	"the request may have taken effect before it was interrupted; " + errReservationRequired.Message}
 
 // setCallerChecks keeps a write from taking effect after the later requests of a client that has abandoned r.
-func setCallerChecks(target *upload.Target, r *http.Request) error {
+func (g *Gateway) setCallerChecks(target *upload.Target, r *http.Request) error {
 	if isCertificateRequest(r) {
 		return nil
 	}
@@ -41,13 +44,22 @@ func setCallerChecks(target *upload.Target, r *http.Request) error {
 	if session := getForwardSession(r); session != nil {
 		target.ConfirmCaller = session.confirmCaller
 	}
-	if values := r.Header.Values(reservationHeader); len(values) > 0 {
+	if values := r.Header.Values(reservationHeader); len(values) > 0 || g.isProxied(r) {
+		target.AllowsUnnamedRenewal = len(values) == 0
 		target.NamedReservationCount = strings.Count(strings.Join(values, ","), ",") // The first element is "none".
 		target.IsReservationNamed = func(reservation upload.Reservation) bool {
 			return httpguts.HeaderValuesContainsToken(values, formatReservation(reservation))
 		}
 	}
 	return nil
+}
+
+// isProxied reports whether r has passed a proxy other than an edge. Such a proxy answers ConfirmRequest itself, even after
+// its client has timed out. The headers need no trust, since they only add a check.
+func (g *Gateway) isProxied(r *http.Request) bool {
+	c := httpserver.GetConn(r.Context())
+	return c != nil && c.HasProxyHeader() || g.isTrustedProxy(parseAddress(r.RemoteAddr)) ||
+		slices.ContainsFunc(proxyHeaders, func(name string) bool { return len(r.Header[name]) > 0 })
 }
 
 func formatReservation(reservation upload.Reservation) string {

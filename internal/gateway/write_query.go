@@ -95,7 +95,7 @@ func (g *Gateway) parseWriteQuery(w *responseWriter, r *http.Request, allowed ..
 		*query.signed = record
 		g.logRecord("write_intent", w, r, record, "pending") // The process may be killed before recordWrite.
 	}
-	if err := setCallerChecks(&query.Target, r); err != nil {
+	if err := g.setCallerChecks(&query.Target, r); err != nil {
 		return query, err
 	}
 	// The token may be revoked while a body arrives.

@@ -35,7 +35,7 @@ func TestReservationHeaderNamesRankAndReference(t *testing.T) {
 	var target upload.Target
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
 	request.Header.Set(reservationHeader, "none, legacy-2, 5")
-	require.NoError(t, setCallerChecks(&target, request))
+	require.NoError(t, new(Gateway).setCallerChecks(&target, request))
 	require.True(t, target.IsReservationNamed(upload.Reservation{IsLegacy: true, Rank: 2}))
 	require.True(t, target.IsReservationNamed(upload.Reservation{Rank: 5}))
 	require.False(t, target.IsReservationNamed(upload.Reservation{Rank: 2}))

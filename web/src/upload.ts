@@ -30,6 +30,9 @@ export interface StoredBlob {
 /** A gateway sends nothing while it stores a body, which may take this long per byte: 8 s per MiB. */
 const storageMsPerByte = 8000 / 2 ** 20;
 
+/** Each further one means that a concurrent write has overtaken the previous reservation. */
+const maxReservationCount = 16;
+
 export async function computeBlobId(content: Blob, signal?: AbortSignal): Promise<string> {
   const hasher = await createHasher();
   const reader = content.stream().getReader();
@@ -70,7 +73,14 @@ export async function uploadContent(
   content: Blob,
   options: UploadOptions & { stallTimeoutMs: number },
 ): Promise<StoredBlob> {
-  const request = await sendContent(`${blobUrl}?${formatQuery(options)}`, content, options);
+  const url = `${blobUrl}?${formatQuery(options)}`;
+  const reservations: string[] = [];
+  let request = await sendContent(url, content, reservations, options);
+  // Behind a proxy, an upload after a deletion must show that its client is still waiting.
+  while (request.status === 428 && reservations.length < maxReservationCount) {
+    reservations.push(request.getResponseHeader("X-Reservation") ?? "");
+    request = await sendContent(url, content, reservations, options);
+  }
   const body = request.response ?? {};
   if (request.status !== 201) {
     const headers = new Headers({ "Retry-After": request.getResponseHeader("Retry-After") ?? "" });
@@ -103,6 +113,7 @@ function parseStoredBlob(body: ResponseBody): StoredBlob {
 function sendContent(
   url: string,
   content: Blob,
+  reservations: string[],
   { token, signal, onProgress, stallTimeoutMs }: UploadOptions & { stallTimeoutMs: number },
 ): Promise<XMLHttpRequest> {
   return new Promise((resolve, reject) => {
@@ -128,6 +139,9 @@ function sendContent(
     request.open("PUT", url);
     request.responseType = "json";
     request.setRequestHeader("Authorization", `Bearer ${token}`);
+    if (reservations.length > 0) {
+      request.setRequestHeader("X-Reservation", ["none", ...reservations].join(", "));
+    }
     signal?.addEventListener("abort", abortRequest);
     request.send(content);
   });

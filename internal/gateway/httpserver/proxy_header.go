@@ -33,6 +33,9 @@ func (s *Server) acceptProxyHeader(c *Conn) error {
 	return err
 }
 
+// HasProxyHeader reports whether a trusted proxy has named its client by the PROXY protocol.
+func (c *Conn) HasProxyHeader() bool { return c.clientAddress != nil }
+
 // RemoteAddr returns the address of the client, which a trusted proxy may have named.
 func (c *Conn) RemoteAddr() net.Addr {
 	if c.clientAddress != nil {

@@ -50,10 +50,12 @@ func (t Target) bindPlan(p *plan, era blob.Era) error {
 	isFirst := p.record.GetRank().IsFirst()
 	precedesDeletions := isFirst && (t.Era == nil || era.KeepsTombstonesSince(*t.Era))
 	mayBeDelayed := isFirst && t.Era == nil && !era.KeepsTombstonesSince(0) && !t.namesReservation(*p)
-	if t.IsReservationNamed == nil || p.current != nil || mayBeDelayed {
+	isRenewal := p.kind != blob.KindTombstone && !p.changesState
+	requiresName := t.IsReservationNamed != nil && (!isRenewal || !t.AllowsUnnamedRenewal)
+	if t.IsReservationNamed == nil || t.AllowsUnnamedRenewal || p.current != nil || mayBeDelayed {
 		p.confirmCaller = t.ConfirmCaller
 	}
-	if t.IsReservationNamed != nil && !precedesDeletions && p.mayChangeRecord() && !t.namesReservation(*p) {
+	if requiresName && !precedesDeletions && p.mayChangeRecord() && !t.namesReservation(*p) {
 		return &ReservationError{Reservation: p.getReservation()}
 	}
 	return nil
