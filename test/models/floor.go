@@ -51,6 +51,8 @@ type FloorModel struct {
 	HasLegacyReference bool
 	// StartsWithRestore starts with an old record that only the input of an import has.
 	StartsWithRestore bool
+	// HasLease lets a quorum grant a lease, which the liar keeps.
+	HasLease bool
 }
 
 // ranksPerEra gives each era an unreserved first rank, a tombstone, a live rank and another tombstone.
@@ -118,6 +120,9 @@ type FloorState struct {
 	era, namedEra                  uint8
 	uploadCount, deleteCount       uint8
 	hasAnswered404, hasLegacyEnded bool
+	// leased is the record of the latest lease, and leaseEra the era of its grant, or 0.
+	leased   floorRecord
+	leaseEra uint8
 	// hasOvertakenDeletion: a write ranks above a later deletion. hasOvertakenWrite: a deletion ranks above a later write.
 	hasOvertakenDeletion, hasOvertakenWrite bool
 }
@@ -250,12 +255,12 @@ func (m FloorModel) FindViolation(s FloorState) (violation string) {
 			return Revival
 		}
 	}
-	if s.hasOvertakenDeletion {
+	if s.hasOvertakenDeletion || m.confirmsDeletedPrecondition(&s, deleted) {
 		return Revival
 	} else if s.hasOvertakenWrite {
 		return LostWrite
 	}
-	return violation
+	return cmp.Or(violation, m.findLeaseViolation(&s))
 }
 
 // floorStep visits the successor that edit produces, if isEnabled.
@@ -339,7 +344,7 @@ func (m FloorModel) visitWrites(s *FloorState, visitIf floorStep) {
 		a, b := s.nodes[first], s.nodes[second]
 		reservedRank := max(a.reservedRank, b.reservedRank)
 		signRecord := func(s *FloorState, rank, expiry uint8) {
-			if s.signed |= 1 << (rank*2 + expiry); rank%ranksPerEra != 0 && rank != highest.getRank() {
+			if s.signed |= 1 << (rank*2 + expiry); (rank%ranksPerEra != 0 || m.reservesBase(expiry)) && rank != highest.getRank() {
 				s.nodes[first].reservedRank, s.nodes[second].reservedRank = rank, rank
 			}
 		}
@@ -362,6 +367,7 @@ func (m FloorModel) visitWrites(s *FloorState, visitIf floorStep) {
 			s.deleteCount++
 			signRecord(s, rank, 0)
 		})
+		m.visitLeaseGrant(a, b, visitIf)
 		isCertifiable := a.record != 0 && a.record == b.record && reservedRank == 0 &&
 			(a.record.getRank() >= s.era*ranksPerEra || m.Variant == LowRankIsAcknowledged)
 		certifyRecord := func(s *FloorState) { s.certified |= 1 << a.record }

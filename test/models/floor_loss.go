@@ -10,8 +10,7 @@ import (
 const (
 	LackProvesDeletion     Variant = "a catch-up erases what the synced indexes lack"
 	ReleaseErasesUnknown   Variant = "a release erases what the owner lacks"
-	LossIsNotInherited     Variant = "a round does not take over the loss epoch"
-	OnlyTotalLossCounts    Variant = "a round with one synced index records no loss"
+	OnlyTotalLossCounts    Variant = "a declaration beside one synced index records no loss"
 	EveryLackIsSetAside    Variant = "every removed record is set aside"
 	LastMarkerSurvives     Variant = "the last marker survives the merge of an old record"
 	AnyArchiveIsRestored   Variant = "import accepts an archive that is behind"
@@ -44,8 +43,7 @@ type lossDisk struct {
 	record uint8
 	// markerEra is 0 without a marker. lastMarkerEra is the one that an old disk had.
 	markerEra, lastMarkerEra uint8
-	// hasLossEpoch means that the loss epoch is at least the epoch of the write.
-	hasPair, hasLossEpoch bool
+	hasPair                  bool
 }
 
 // FloorLossState is a state of FloorLossModel.
@@ -59,7 +57,9 @@ type FloorLossState struct {
 	archiveEra, forgottenEraCount uint8
 	// hasLoss and isDeletionLost mean that a loss has been declared since the write, and since the deletion.
 	hasLoss, isDeletionLost bool
-	violation               string
+	// hasLossEpoch means that the committee's loss epoch is above the epoch of the write.
+	hasLossEpoch bool
+	violation    string
 }
 
 // String shows each disk as record@marker.
@@ -122,7 +122,7 @@ func (m FloorLossModel) VisitSuccessors(s FloorLossState, visit func(string, Flo
 		synced := s.listSyncedNodes(15)
 		visitIf(len(synced) < 3 && !s.isRecent(n.markerEra), "declare lost", func(s *FloorLossState) {
 			s.hasLoss, s.isDeletionLost = s.writeEra != 0, s.deletionEra != 0
-			s.nodes[index].hasLossEpoch = n.hasLossEpoch || s.hasLoss && (m.Variant != OnlyTotalLossCounts || len(synced) == 0)
+			s.hasLossEpoch = s.hasLossEpoch || s.hasLoss && (m.Variant != OnlyTotalLossCounts || len(synced) == 0)
 			m.completeRound(s, index, synced)
 		})
 		visitIf(!s.isRecent(n.markerEra) && s.writeEra != 0 && n.record == noRecord, "replay record", func(s *FloorLossState) {
@@ -151,7 +151,7 @@ func (m FloorLossModel) visitDiskChanges(s *FloorLossState, index int, visitIf f
 	})
 	isOffered := s.detached.record == liveRecord && s.detached.hasPair && isMember && !s.isRecent(s.writeEra)
 	visitIf(isOffered && s.isRecent(n.markerEra) && n.record == noRecord, "release pair", func(s *FloorLossState) {
-		m.removeRecord(s, &s.detached, n.hasLossEpoch && m.Variant != ReleaseErasesUnknown)
+		m.removeRecord(s, &s.detached, s.hasLossEpoch && m.Variant != ReleaseErasesUnknown)
 		s.detached = lossDisk{}
 	})
 }
@@ -170,7 +170,7 @@ func (m FloorLossModel) completeRound(s *FloorLossState, index int, peers []int)
 	isSynced, isOld := s.isRecent(n.markerEra), !s.isRecent(s.writeEra)
 	for _, peerIndex := range peers {
 		peer := s.nodes[peerIndex]
-		if n.hasLossEpoch = n.hasLossEpoch || peer.hasLossEpoch && m.Variant != LossIsNotInherited; peer.record != noRecord {
+		if peer.record != noRecord {
 			holderCount++
 		}
 		if !isSynced || !isOld || peer.record == tombstone || holderCount == 2 {
@@ -178,9 +178,7 @@ func (m FloorLossModel) completeRound(s *FloorLossState, index int, peers []int)
 		}
 	}
 	if lackingCount := len(peers) - holderCount; n.record == liveRecord && isOld && (lackingCount == 3 || !isSynced && lackingCount == 2) {
-		// The answers of the check have the peers' own loss epochs.
-		hasLossEpoch := n.hasLossEpoch || slices.ContainsFunc(peers, func(peer int) bool { return s.nodes[peer].hasLossEpoch })
-		m.removeRecord(s, n, hasLossEpoch && m.Variant != LackProvesDeletion)
+		m.removeRecord(s, n, s.hasLossEpoch && m.Variant != LackProvesDeletion)
 	}
 	n.markerEra, n.lastMarkerEra = s.era, 0
 }
@@ -226,10 +224,8 @@ func (m FloorLossModel) normalizeState(s *FloorLossState) {
 
 func (n lossDisk) getSortKey() int {
 	key := int(n.record)<<16 | int(n.markerEra)<<8 | int(n.lastMarkerEra)
-	for _, isSet := range []bool{n.hasPair, n.hasLossEpoch} {
-		if key *= 2; isSet {
-			key++
-		}
+	if key *= 2; n.hasPair {
+		key++
 	}
 	return key
 }

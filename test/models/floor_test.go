@@ -51,12 +51,17 @@ func TestFloorRules(t *testing.T) {
 		{operations: "D", model: FloorModel{Variant: FinalRules, MaxEra: 5, StartsWithRestore: true}},
 		{model: FloorModel{Variant: ImportNeedsOnlyAQuorum, MaxEra: 3, StartsWithRestore: true}, expectedViolation: LostWrite},
 		{model: FloorModel{Variant: SuccessorSkipsOldRecords, MaxEra: 3, StartsWithRestore: true}, expectedViolation: LostWrite},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasLease: true}},
+		{operations: "UU", model: FloorModel{Variant: FinalRules, MaxEra: 2, HasLease: true, HasTwoExpiries: true}},
+		{operations: "UD", model: FloorModel{Variant: LeaseOutlivesFloor, MaxEra: 3, HasLease: true}, expectedViolation: Revival},
+		{operations: "UU", model: FloorModel{Variant: FirstUploadIsUnreserved, MaxEra: 2, HasLease: true, HasTwoExpiries: true}, expectedViolation: UnrevokedLease},
+		{operations: "UD", model: FloorModel{Variant: OldPreconditionIsMissed, MaxEra: 3}, expectedViolation: Revival},
 		{operations: "UD", model: FloorModel{Variant: Every404IsFinal, MaxEra: 3}, expectedViolation: Revival},
 	} {
 		m := c.model
 		m.UploadCount, m.DeleteCount = uint8(strings.Count(c.operations, "U")), uint8(strings.Count(c.operations, "D"))
-		name := fmt.Sprintf("%s,%s,eras=%d,extra=%d,expiries=%t,import=%t,grant=%t,legacy=%t",
-			m.Variant, c.operations, m.MaxEra, m.ExtraEraCount, m.HasTwoExpiries, m.HasImport, m.IsGrant, m.HasLegacyReference)
+		name := fmt.Sprintf("%s,%s,eras=%d,extra=%d,expiries=%t,import=%t,grant=%t,legacy=%t,lease=%t",
+			m.Variant, c.operations, m.MaxEra, m.ExtraEraCount, m.HasTwoExpiries, m.HasImport, m.IsGrant, m.HasLegacyReference, m.HasLease)
 		t.Run(name, func(t *testing.T) {
 			if c.isLarge && !*searchesLargeModels {
 				t.Skip("needs -large")
@@ -87,7 +92,6 @@ func TestFloorLossRules(t *testing.T) {
 		{model: FloorLossModel{Variant: FinalRules, MaxEra: 3, HasOtherReference: true}, isLarge: true},
 		{model: FloorLossModel{Variant: LackProvesDeletion, MaxEra: 3}, expectedViolation: ErasedSavedPair},
 		{model: FloorLossModel{Variant: ReleaseErasesUnknown, MaxEra: 3}, expectedViolation: ErasedSavedPair},
-		{model: FloorLossModel{Variant: LossIsNotInherited, MaxEra: 3}, expectedViolation: ErasedSavedPair},
 		{model: FloorLossModel{Variant: OnlyTotalLossCounts, MaxEra: 3}, expectedViolation: ErasedSavedPair},
 		{model: FloorLossModel{Variant: EveryLackIsSetAside, MaxEra: 3}, expectedViolation: NeedlessArchive},
 		{model: FloorLossModel{Variant: LastMarkerSurvives, MaxEra: 3, HasOtherReference: true}, isLarge: true, expectedViolation: Revival},

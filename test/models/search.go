@@ -1,5 +1,5 @@
 // Package models searches small models of planned protocol rules exhaustively. It imports no product code.
-// The rules are in journal/design/write-intents.md and tombstone-floor.md.
+// The rules are in journal/design/write-intents.md, tombstone-floor.md and loss-history.md.
 package models
 
 import (
