@@ -81,6 +81,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Recognising the wrong disk](design/store-identity.md)
 - [The node's store](design/store.md)
 - [The tombstone floor](design/tombstone-floor.md)
+- [Disks from before a loss or a restore](design/loss-history.md)
 - [The cost of an upload](design/upload-batching.md)
 - [Sending an upload](design/upload.md)
 - [The verifying edge](design/verifying-edge.md)

@@ -187,6 +187,8 @@ Rules 4 and 5 take a synced index's lack of an old record for its tombstone. Aft
 | **And only if a loss has followed the record** | A round that does without more than `f` indexes records its epoch, and polls spread the highest. A liar can raise it, which only restores the previous row. Earlier releases recorded no loss, so era 0 always counts. |
 | The controller signs that epoch | No liar could raise it. But a running node learns of its declaration from a heartbeat, and would have to wait for an epoch that may need its vote. |
 
+The controller [has since taken over](loss-history.md) that epoch.
+
 An archive has the marker of its index, so rule 7 decides whether it restores references. An old store loses its markers, so it keeps each under another key. That ends when the index merges an old live record, which a liar may have replayed.
 
 ## A hidden deletion
@@ -245,7 +247,7 @@ The first scripts missed `floor-purge-quorum`, because honest answers decided be
 | A marker names the era of its round, and counts only from the floor's era on. | `node/store/marker.go` |
 | A synced index takes an old record of a key that it lacks only from `f + 1` synced shards. It removes one whose key `2f + 1` accepted owners lack. A new owner waits for those answers. | `antientropy/old_records.go` |
 | An index without a marker merges everything until its round has a quorum. It then admits no more old records, and removes those whose key `f + 1` synced shards lack. | `antientropy/catch_up.go` |
-| A round without more than `f` indexes raises the loss epoch, and each poll or check takes over the peer's. A live record from that epoch or earlier, or from era 0, is archived before it is removed or its pair released. | `antientropy/round.go`, `store/loss_epoch.go`, `gc/set_aside.go` |
+| A live record from before the committee's [loss epoch](loss-history.md) is archived before it is removed or its pair released. | `committee/loss.go`, `gc/set_aside.go` |
 | A lookup or listing ignores an old record unless `f + 1` shards have some record of the reference. An old precondition counts only in an index that has it. | `wire/old_records.go` |
 | Revocation lists, and so leases, cover no epoch before the floor's era. | `node/revocations.go` |
 | An import takes old records only from an index whose marker counts, by its era and its epoch, and gives them to every owner. | `importer/old_records.go` |
