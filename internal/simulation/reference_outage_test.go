@@ -42,7 +42,7 @@ func TestReferenceLookupWithoutFreshShards(t *testing.T) {
 				s.refuseMessages(func(m message) bool { return isBetweenNodes(m) || !m.isTo(test.reachedNodes) })
 				s.advanceTime(2 * wire.FreshnessWindow)
 
-				result, err := s.fetchForAudience(b, blob.Audience{Owner: alice, Scope: blob.ScopeReference, ReferenceName: "site/1"})
+				result, err := s.fetchForAudience(b, blob.Audience{Owner: alice, Scope: blob.ScopeReference, ReferenceName: "site/1"}, nil)
 				if test.isLive {
 					require.NoError(t, err)
 					require.EqualValues(t, blob.NoExpiry, result.ExpiresAt)

@@ -26,15 +26,15 @@ func (discardingSink) OnLookup()                                       {}
 func (discardingSink) OnDeferral()                                     {}
 func (discardingSink) OnStripe(_ int, data []byte, _ *blob.RangeProof) { bufferpool.Put(data) }
 
-// fetchForAudience fetches the first stripe of b from the nodes, within the deadline of a read.
-func (s script) fetchForAudience(b *blobHistory, audience blob.Audience) (liveness.Result, error) {
+// fetchForAudience fetches the first stripe of b from the nodes, within the deadline of a read. known is download.Request.Record.
+func (s script) fetchForAudience(b *blobHistory, audience blob.Audience, known *blob.Record) (liveness.Result, error) {
 	p := s.reader.process.Load()
 	client := wire.NewClient(p.endpoint, p.agent)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(s.t.Context(), fetch.FirstByteTimeout)
 	defer cancel()
 	downloader := download.New(download.Config{Client: client, Agent: p.agent, Now: time.Now, Logger: slog.New(slog.DiscardHandler)})
-	return downloader.Fetch(ctx, download.Request{ID: b.id, Audience: audience, StripeCount: 1, Class: rpc.ClassRead}, discardingSink{})
+	return downloader.Fetch(ctx, download.Request{ID: b.id, Audience: audience, Record: known, StripeCount: 1, Class: rpc.ClassRead}, discardingSink{})
 }
 
 func TestNodesDecideForTheScopeOfAnAudience(t *testing.T) {
@@ -65,7 +65,7 @@ func TestNodesDecideForTheScopeOfAnAudience(t *testing.T) {
 				injectFault(s)
 				for liveCount := len(names); liveCount > 0; liveCount-- {
 					for index, audience := range audiences {
-						result, err := s.fetchForAudience(b, audience)
+						result, err := s.fetchForAudience(b, audience, nil)
 						if index >= liveCount {
 							require.ErrorIs(t, err, liveness.ErrNotFound, "%+v", audience)
 							continue
@@ -80,6 +80,27 @@ func TestNodesDecideForTheScopeOfAnAudience(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A stream supplies the record with which it began, as a stale node does. The statuses name no reference.
+func TestReferenceOutsideTheScopeSupportsNoDeletedRecord(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		for _, test := range []struct {
+			deletedName, remainingName string
+			audience                   blob.Audience
+		}{
+			{"s3/object", blob.RetainedPrefix + "object", blob.Audience{Owner: alice, Scope: blob.ScopeUnretained}},
+			{"plain", "s3/object", blob.Audience{Owner: alice, Scope: blob.ScopeOutsideS3}},
+			{"site/1", "plain", blob.Audience{Owner: alice, Scope: blob.ScopeReference, ReferenceName: "site/1"}},
+		} {
+			b := s.newBlob(3000)
+			s.requireSuccess(b, newPrivateOperation(history.Put, alice+"/"+test.deletedName),
+				newPrivateOperation(history.Put, alice+"/"+test.remainingName), newOperation(history.Delete, alice+"/"+test.deletedName))
+			s.advanceTime(2 * wire.FreshnessWindow)
+			_, err := s.fetchForAudience(b, test.audience, &b.certificates[0].Record)
+			require.ErrorIs(t, err, liveness.ErrNotFound, test.deletedName)
+		}
+	})
 }
 
 // waitForClose returns false once signal is closed.
