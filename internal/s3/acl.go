@@ -43,13 +43,11 @@ func (b *backend) PutObjectAcl(ctx context.Context, input *s3.PutObjectAclInput)
 	return b.committer.finishCommit(commit)
 }
 
-// prepareVisibilityChange refuses to publish a blocked object, and migrates a legacy one before its grant ends.
+// prepareVisibilityChange refuses to publish a blocked object.
 func (b *backend) prepareVisibilityChange(ctx context.Context, bucket *catalog.Bucket, key string, isPublic bool) error {
 	object, err := b.getReadableObject(ctx, bucket.Name, key, getRequest(ctx).getVersionID())
-	if err != nil {
+	if err != nil || !isPublic {
 		return err
-	} else if !isPublic {
-		return b.gateways.translateError(b.migrator.MigrateObject(b.ctx, bucket, object))
 	}
 	err = b.committer.checkPublishable(b.gateways.getReader(bucket, object, bucket.Owner), object.BlobID)
 	if errors.Is(err, errBlobDeleted) {

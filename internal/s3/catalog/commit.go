@@ -133,7 +133,7 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 	return commit, err
 }
 
-// SetVisibility publishes or withdraws the object of key, and returns it. A legacy object must be migrated before its withdrawal.
+// SetVisibility publishes or withdraws the object of key, and returns it.
 func (c *Catalog) SetVisibility(
 	ctx context.Context, bucket *Bucket, key string, isPublic bool, order Order,
 ) (current *Object, commit Commit, err error) {
@@ -155,7 +155,9 @@ func (c *Catalog) SetVisibility(
 		case commit.IsSkipped && current.IsPublic != isPublic:
 			return ErrObjectChanged
 		case current.IsLegacy && !isPublic:
-			return errors.New("the object has no retention reference yet")
+			if err := t.withdrawLegacyObject(bucket, current); err != nil {
+				return err
+			}
 		case !commit.IsSkipped:
 			next := *current
 			next.IsPublic = isPublic

@@ -48,18 +48,26 @@ func (e *Entry) getColumns() []any {
 }
 
 func (t *transaction) queueEntry(bucketID int64, key string, grant Reference, isTombstone bool) error {
-	entry := Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: isTombstone}
+	return t.insertEntry(Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: isTombstone})
+}
+
+func (t *transaction) insertEntry(entry Entry) error {
 	return t.runStatement("INSERT INTO outbox VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
 		append(entry.getColumns(), t.catalog.GetEarliestTime().Add(ClaimDuration))...)
 }
 
 // endGrant replaces the adds of grant with a tombstone. No row may name grant afterwards.
 func (t *transaction) endGrant(bucketID int64, key string, grant Reference) error {
+	return t.replaceEntries(Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: true})
+}
+
+// replaceEntries makes entry the only one of its grant.
+func (t *transaction) replaceEntries(entry Entry) error {
 	if err := t.runStatement("DELETE FROM outbox WHERE bucket_id = $1 AND object_key = $2 AND reference = $3",
-		bucketID, key, grant.Name); err != nil {
+		entry.BucketID, entry.Key, entry.Grant.Name); err != nil {
 		return err
 	}
-	return t.queueEntry(bucketID, key, grant, true)
+	return t.insertEntry(entry)
 }
 
 func (t *transaction) listEntries(bucketID int64, key string) ([]Entry, error) {

@@ -80,3 +80,14 @@ func (m *Migrator) migrateBatch(ctx context.Context) (catalog.MigrationBatch, er
 	}
 	return batch, errors.Join(err, group.Wait())
 }
+
+// executeLegacyWithdrawal migrates the object of entry, and only then ends its grant.
+func (o *Outbox) executeLegacyWithdrawal(ctx context.Context, entry catalog.Entry) error {
+	if err := o.cluster.AddReference(ctx, o.catalog.GetLegacyRetention(entry), client.Private, nil); err != nil && !errors.Is(err, ErrBlobDeleted) {
+		return err
+	}
+	if err := o.catalog.ConfirmLegacyRetention(ctx, entry); err != nil {
+		return err
+	}
+	return o.cluster.DeleteReference(ctx, entry.Grant)
+}

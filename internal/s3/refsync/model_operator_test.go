@@ -64,7 +64,7 @@ func (m *model) runPrune() {
 	require.NoError(m, err)
 	m.cluster.isImmediate = wasImmediate
 	for key, state := range m.keys {
-		if m.isErased[state.reference] { // Only such a row may get another retention reference.
+		if !m.isLive(state.reference, state.blobID) { // Only such a row may get another retention reference.
 			state.reference = m.findRow(key).Reference
 			m.keys[key] = state
 		}
@@ -102,4 +102,21 @@ func (m *model) restoreBackup() {
 	for grant := range m.grantKeys {
 		m.isWithdrawn[grant] = m.isWithdrawn[grant] || !currentGrants[grant]
 	}
+}
+
+// findKeeper returns the name of the reference that must keep the blob of row.
+func (m *model) findKeeper(row catalog.Object) string {
+	if row.IsLegacy {
+		return row.Grant
+	} else if m.isLive(row.Reference, row.BlobID) || m.isErased[row.Reference] {
+		return row.Reference
+	}
+	entries, err := m.catalog.ListEntries(m.Context(), m.bucket, row.Key)
+	require.NoError(m, err)
+	for _, entry := range entries {
+		if entry.IsLegacyWithdrawal() && m.catalog.GetLegacyRetention(entry).Name == row.Reference {
+			return entry.Grant.Name
+		}
+	}
+	return row.Reference
 }

@@ -299,8 +299,6 @@ func (m *model) runRequest(ctx context.Context, r request) {
 		} else {
 			err = m.cluster.writeReference(ctx, reference, record{isLive: true}, false, nil)
 		}
-	} else if row := m.findRow(r.key); r.isVisibilityChange && !r.isPublic {
-		err = refsync.NewMigrator(m.catalog, m.cluster).MigrateObject(ctx, m.bucket, &row)
 	}
 	if err != nil {
 		return
@@ -386,10 +384,7 @@ func (m *model) checkInvariants() {
 			m.keys[key] = expected
 		}
 		require.Equal(m, []any{expected.reference, expected.blobID, expected.isPublic}, []any{row.Reference, row.BlobID, row.IsPublic}, key)
-		keeper := row.Reference
-		if row.IsLegacy {
-			keeper = row.Grant
-		}
+		keeper := m.findKeeper(row)
 		require.True(m, keeper == "" || m.isLive(keeper, row.BlobID) || m.isErased[keeper], "the key %s has lost its reference %s", key, keeper)
 		require.False(m, m.isWithdrawn[row.Grant], "the key %s names a withdrawn grant", key)
 	}

@@ -68,6 +68,8 @@ func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) er
 func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 	if entry.IsTombstone {
 		return o.cluster.DeleteReference(ctx, entry.Grant)
+	} else if entry.IsLegacyWithdrawal() {
+		return o.executeLegacyWithdrawal(ctx, entry)
 	}
 	checkGrant := func(ctx context.Context) error {
 		isCurrent, err := o.catalog.IsGrantCurrent(ctx, entry)
