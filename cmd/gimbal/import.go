@@ -33,9 +33,10 @@ func (c *importCommand) Help() string {
 // importHints say what the operator can do about an outcome.
 var importHints = map[importer.Outcome]string{
 	importer.Restorable: "only the imported index knows these blobs or their deletion; --restore restores them",
-	importer.Unknown:    "no record of these blobs exists, as after a failed upload or an expiry; --output extracts their content",
-	importer.Damaged:    "the cluster lacks these pairs too; unless 'gimbal at-risk' lists their blobs, the nodes rebuild them",
-	importer.Failed:     "repeat the command once the cause has ended",
+	importer.Unknown: "no usable record of these blobs exists, as after a failed upload, an expiry or a loss; --output extracts their content, " +
+		"which may have been private",
+	importer.Damaged: "the cluster lacks these pairs too; unless 'gimbal at-risk' lists their blobs, the nodes rebuild them",
+	importer.Failed:  "repeat the command once the cause has ended",
 }
 
 func (c *importCommand) Run(ctx context.Context, g *globals) error {

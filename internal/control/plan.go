@@ -53,7 +53,7 @@ func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan ep
 		IsAccepted: observed.isAccepted, IsReleased: observed.isReleased,
 		// The planner copies an omitted member from the previous committee, which would undo a pending edit.
 		Members: slices.DeleteFunc(s.getMembers(), func(member committee.Member) bool {
-			return s.isRemovalDue(member.ID, blockedRemovals)
+			return observed.isRemovalDue(member.ID, blockedRemovals)
 		}),
 	}
 	if request.isScheduled() && s.hasDeferredReplacement() {
@@ -137,7 +137,7 @@ func (p *epochPlanner) planUnchangedEpoch(s *snapshot) epochPlan {
 		}
 	}
 	draft.Members = slices.DeleteFunc(s.getMembers(), func(member committee.Member) bool {
-		return !isNamed[member.ID] && s.isRemovalDue(member.ID, blockedRemovals)
+		return !isNamed[member.ID] && observed.isRemovalDue(member.ID, blockedRemovals)
 	})
 	result := &planner.PlanResult{Draft: draft, Vacancy: s.Vacancy, Remainder: s.Remainder}
 	return epochPlan{Result: rotation.Result{PlanResult: result}, cluster: p.describeCluster(observed)}

@@ -116,8 +116,15 @@ func (o observation) findBlockedRemovals() formerSlots {
 }
 
 // isRemovalDue reports whether the next committee omits node unless a slot names it.
-func (s *snapshot) isRemovalDue(node committee.NodeID, blockedRemovals formerSlots) bool {
-	return s.DrainedNodes[node] && !s.Changes.Members[node].Lost && blockedRemovals[node] == nil
+func (o observation) isRemovalDue(node committee.NodeID, blockedRemovals formerSlots) bool {
+	return o.DrainedNodes[node] && !o.Changes.Members[node].Lost && blockedRemovals[node] == nil && !o.awaitsImport(node)
+}
+
+// awaitsImport reports whether node is being removed, and runs with files in lost+found. They may have the only pairs of a
+// blob, and only the flag of a member tells the operator.
+func (o observation) awaitsImport(node committee.NodeID) bool {
+	observed := o.nodes[node]
+	return o.DrainedNodes[node] && observed != nil && !observed.isDown && observed.report.UnknownFileCount > 0
 }
 
 // findRetainedSources returns the sorted IDs of the nodes whose removal is blocked by a slot with a lost blob.

@@ -106,7 +106,7 @@ func (b *statusBuilder) buildStatus() Status {
 		node := observed.describeNode(member, incompleteCounts[member.ID], isNamed[member.ID], isSlow[member.ID])
 		node.Version, node.Flags = versions[member.ID], append(node.Flags, status.NodeFlags[member.ID]...)
 		node.MissingPairs += observed.nodes[member.ID].estimateUncountedPairs(pairCounts)
-		node.IsRemovalBlocked = slices.Contains(retainedSources, string(member.ID))
+		node.IsRemovalBlocked = slices.Contains(retainedSources, string(member.ID)) || observed.awaitsImport(member.ID)
 		slices.Sort(node.Flags)
 		status.Nodes = append(status.Nodes, node)
 	}

@@ -99,7 +99,8 @@ type NodeStatus struct {
 	// IneligibleReason is the problem that keeps the node from gaining slots, if it has one.
 	IneligibleReason   string     `json:"ineligible_reason,omitempty"`
 	MaintenanceEndTime *time.Time `json:"maintenance_end_time,omitempty"`
-	// IsRemovalBlocked means that the node stays registered because its real disk may hold a blob that cannot be rebuilt.
+	// IsRemovalBlocked means that the node stays registered because its real disk may hold a blob that cannot be rebuilt,
+	// or because it has files in lost+found.
 	IsRemovalBlocked bool `json:"is_removal_blocked,omitempty"`
 }
 

@@ -18,6 +18,11 @@ func (c *Collector) SetAsideRecords(
 	slices.SortFunc(records, func(a, b blob.Record) int { return blob.CompareIDs(a.ID, b.ID) })
 	for len(records) > 0 {
 		header, batchSize := store.ArchiveHeader{Partition: partition}, 0
+		// A catch-up can remove a record and then raise the marker, which would vouch for that record.
+		firstMarker, err := c.Store.GetLastMarker(partition)
+		if err != nil {
+			return err
+		}
 		var entries []store.Entry
 		for batchSize < len(records) && !c.Store.IsArchiveFull(entries) {
 			start := batchSize
@@ -34,6 +39,11 @@ func (c *Collector) SetAsideRecords(
 			}
 			entries = append(entries, entry)
 			for _, record := range records[start:batchSize] {
+				if stored, err := c.Store.GetRecord(record.GetPosition()); err != nil {
+					return err
+				} else if stored == nil || *stored != record {
+					continue
+				}
 				if c.GetRoles().View.Committee.IsOld(&record) {
 					header.Records = append(header.Records, record)
 				} else {
@@ -42,8 +52,10 @@ func (c *Collector) SetAsideRecords(
 			}
 		}
 		if len(entries) > 0 {
-			var err error
 			if header.Marker, err = c.Store.GetLastMarker(partition); err == nil {
+				if firstMarker.Era < header.Marker.Era {
+					header.Marker = firstMarker
+				}
 				err = c.Store.WriteArchive(ctx, header, entries)
 			}
 			if err != nil {
