@@ -11,6 +11,11 @@ const purgeBatchSize = 10000
 var dueNow = time.UnixMilli(0)
 
 func (t *transaction) queueGarbage(bucketName string, reference Reference, releasedAt time.Time) error {
+	if bucketName != "" && releasedAt.After(dueNow) {
+		if err := t.queueMove(reference); err != nil {
+			return err
+		}
+	}
 	return t.runStatement("INSERT INTO garbage VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
 		append(reference.getColumns(), bucketName, releasedAt)...)
 }
@@ -50,7 +55,9 @@ func (c *Catalog) DeleteGarbage(ctx context.Context, reference Reference) error 
 // PurgeGarbage ends the retention period of the objects that have been deleted or replaced in any bucket called
 // bucketName, and returns their number.
 func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, error) {
-	referenceCount, err := c.countRows(ctx, "SELECT count(*) FROM garbage WHERE bucket_name = $1", bucketName)
+	// The two names of a move have the same end, which is random.
+	referenceCount, err := c.countRows(ctx, `SELECT count(*) FROM (
+		SELECT DISTINCT substr(reference, length(reference) - 25), blob_id FROM garbage WHERE bucket_name = $1) AS objects`, bucketName)
 	for changeCount := int64(purgeBatchSize); changeCount == purgeBatchSize && err == nil; {
 		err = c.runTransaction(ctx, func(t *transaction) (err error) {
 			changeCount, err = t.countChanges(`UPDATE garbage SET released_at = 0 WHERE (reference, blob_id) IN (
@@ -62,7 +69,8 @@ func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, e
 	return referenceCount, err
 }
 
-// CountGarbage returns the number of references that were released by cutoff, or are claimed for it.
+// CountGarbage returns the number of references that were released by cutoff, are claimed for it, or wait for a move.
 func (c *Catalog) CountGarbage(ctx context.Context, cutoff time.Time) (int64, error) {
-	return c.countRows(ctx, "SELECT count(*) FROM garbage WHERE released_at <= $1", cutoff.Add(ClaimDuration))
+	return c.countRows(ctx, `SELECT (SELECT count(*) FROM garbage WHERE released_at <= $1) + (SELECT count(*) FROM retention_moves
+		JOIN garbage USING (reference, blob_id) WHERE released_at > $1)`, cutoff.Add(ClaimDuration))
 }

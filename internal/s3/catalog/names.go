@@ -60,7 +60,7 @@ func (c *Catalog) newGrantName() string {
 	return referencePrefix + c.id + "/" + grantPrefix + rand.Text()
 }
 
-// Name is the parsed name of a retention reference or a grant.
+// Name is the parsed name of a retention reference or a grant. A retained reference parses like the one that it has replaced.
 type Name struct {
 	// CatalogID is empty in a name of 81d8f49, which is s3/RANDOM or s3/RANDOM/NUMBER and may be of either kind.
 	CatalogID string
@@ -74,6 +74,9 @@ type Name struct {
 // ParseName returns false unless a catalog can have generated name.
 func ParseName(name string) (_ Name, isValid bool) {
 	rest, hasPrefix := strings.CutPrefix(name, referencePrefix)
+	if retained, isRetained := strings.CutPrefix(name, blob.RetainedPrefix); isRetained {
+		rest = retained
+	}
 	first, second, hasSecond := strings.Cut(rest, "/")
 	if !hasPrefix || !isRandomText(first) {
 		return Name{}, false

@@ -8,11 +8,12 @@ import (
 
 func TestParseName(t *testing.T) {
 	for text, expected := range map[string]Name{
-		"s3/OLD":            {Random: "OLD"},
-		"s3/OLD/17":         {Random: "OLD"},
-		"s3/ID/0-OLD":       {CatalogID: "ID", Random: "OLD"},
-		"s3/ID/123-NEW":     {CatalogID: "ID", Sequence: 123, Random: "NEW"},
-		"s3/ID/grant-GRANT": {CatalogID: "ID", IsGrant: true, Random: "GRANT"},
+		"s3/OLD":               {Random: "OLD"},
+		"s3/OLD/17":            {Random: "OLD"},
+		"s3/ID/0-OLD":          {CatalogID: "ID", Random: "OLD"},
+		"s3/ID/123-NEW":        {CatalogID: "ID", Sequence: 123, Random: "NEW"},
+		"s3/retained/ID/1-NEW": {CatalogID: "ID", Sequence: 1, Random: "NEW"},
+		"s3/ID/grant-GRANT":    {CatalogID: "ID", IsGrant: true, Random: "GRANT"},
 	} {
 		actual, isValid := ParseName(text)
 		require.True(t, isValid, text)

@@ -25,12 +25,17 @@ type Entry struct {
 // SetEraSource makes getEra supply Entry.Era, which is otherwise 0.
 func (c *Catalog) SetEraSource(getEra func() uint32) { c.eraSource.Store(&getEra) }
 
+// GetEra returns an era that the cluster has reached.
+func (c *Catalog) GetEra() uint32 {
+	if getEra := c.eraSource.Load(); getEra != nil {
+		return (*getEra)()
+	}
+	return 0
+}
+
 // readEntries returns the result of read, with an era from before that call.
 func (c *Catalog) readEntries(read func() ([]Entry, error)) ([]Entry, error) {
-	var era uint32
-	if getEra := c.eraSource.Load(); getEra != nil {
-		era = (*getEra)()
-	}
+	era := c.GetEra()
 	entries, err := read()
 	for index := range entries {
 		entries[index].Era = era

@@ -2,13 +2,18 @@ package refsync
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
+	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
 const garbageConcurrency = 32
+
+var errRetentionEnded = errors.New("the retention period has ended")
 
 // Collector deletes the retention references of deleted and replaced objects, and the references of parts.
 type Collector struct {
@@ -22,8 +27,16 @@ func NewCollector(source *catalog.Catalog, cluster Cluster, retention time.Durat
 	return &Collector{source, cluster, retention}
 }
 
-// Run deletes garbage until ctx ends.
+// Run moves and deletes garbage until ctx ends.
 func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
+	var moves sync.WaitGroup
+	defer moves.Wait()
+	moves.Go(func() {
+		queue[catalog.Reference]{
+			concurrency: garbageConcurrency, failureMessage: "moving deleted content to a retained reference failed, and will be retried",
+			getTime: c.catalog.GetEarliestTime, claim: c.catalog.ClaimMoves, execute: c.moveGarbage,
+		}.run(ctx, logger)
+	})
 	queue[catalog.Reference]{
 		concurrency: garbageConcurrency, failureMessage: "deleting an unused reference failed, and will be retried",
 		getTime: c.catalog.GetEarliestTime, claim: c.claimGarbage, execute: c.deleteGarbage,
@@ -41,7 +54,27 @@ func (c *Collector) deleteGarbage(ctx context.Context, reference catalog.Referen
 	return c.catalog.DeleteGarbage(ctx, reference)
 }
 
-// CountDueGarbage returns the number of references whose retention period has ended.
+// moveGarbage adds the retained reference of reference, which then becomes due. The condition keeps that add from outliving a purge.
+func (c *Collector) moveGarbage(ctx context.Context, reference catalog.Reference) error {
+	beginMove := func(ctx context.Context) error {
+		isRetained, err := c.catalog.BeginMove(ctx, reference, c.catalog.GetEarliestTime().Add(-c.retention))
+		if err == nil && !isRetained {
+			return errRetentionEnded
+		}
+		return err
+	}
+	condition := &Condition{c.catalog.GetEra(), beginMove}
+	err := beginMove(ctx)
+	if err == nil {
+		err = c.cluster.AddReference(ctx, reference.GetRetainedReference(), client.Private, condition)
+	}
+	if err != nil && !errors.Is(err, errRetentionEnded) && !errors.Is(err, ErrBlobDeleted) {
+		return err
+	}
+	return c.catalog.FinishMove(ctx, reference, err == nil)
+}
+
+// CountDueGarbage returns the number of references whose retention period has ended, or that are still to be moved.
 func (c *Collector) CountDueGarbage(ctx context.Context) (int64, error) {
 	return c.catalog.CountGarbage(ctx, c.catalog.GetEarliestTime().Add(-c.retention))
 }

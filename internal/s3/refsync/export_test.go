@@ -4,5 +4,6 @@ package refsync
 var (
 	ClaimGarbage  = (*Collector).claimGarbage
 	DeleteGarbage = (*Collector).deleteGarbage
+	MoveGarbage   = (*Collector).moveGarbage
 	MigrateBatch  = (*Migrator).migrateBatch
 )

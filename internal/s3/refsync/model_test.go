@@ -255,7 +255,11 @@ func (m *model) runBackgroundWork(ctx context.Context, kind int) error {
 		for _, reference := range references {
 			err = errors.Join(err, refsync.DeleteGarbage(collector, ctx, reference))
 		}
-		return err
+		moves, claimErr := m.catalog.ClaimMoves(ctx, time.Now(), 4)
+		for _, reference := range moves {
+			err = errors.Join(err, refsync.MoveGarbage(collector, ctx, reference))
+		}
+		return errors.Join(err, claimErr)
 	}
 	_, err := refsync.MigrateBatch(refsync.NewMigrator(m.catalog, m.cluster), ctx)
 	return err

@@ -87,12 +87,21 @@ func (c *comparison) markObject(row catalog.ObjectRow) (isRetained, isGranted bo
 		isGranted, err = c.listing.markNamed(grant, true)
 	}
 	if err == nil && !isRetained {
-		err = c.listing.markName(retention, stateRelated)
+		err = errors.Join(c.listing.markName(retention, stateRelated), c.markMoved(retention))
 	}
 	if err == nil {
 		err = errors.Join(c.listing.markRelated(retention, stateRelated), c.listing.markRelated(grant, stateRelated))
 	}
 	return isRetained, isGranted, err
+}
+
+// markMoved keeps a restore from making an orphan of the retained reference that has replaced retention since the backup. retention
+// is or becomes garbage, whose move queues that reference again.
+func (c *comparison) markMoved(retention catalog.Reference) error {
+	if !c.isRestore {
+		return nil
+	}
+	return c.listing.markName(retention.GetRetainedReference(), stateNamed)
 }
 
 // markQueued marks the orphans, the garbage, and the grants whose tombstones are queued.
@@ -112,7 +121,7 @@ func (c *comparison) markQueued(ctx context.Context) error {
 	}
 	err = c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) (err error) {
 		for index := 0; index < len(page) && err == nil; index++ {
-			err = markReference(page[index], false)
+			err = errors.Join(markReference(page[index], false), c.markMoved(page[index]))
 		}
 		return err
 	})

@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+)
+
+// A signed token reads an object through its retention reference. So once the object is deleted or replaced, a move replaces that
+// reference with a retained one, which no signed token can use. Both are garbage throughout, so neither a crash nor a purge leaves one behind.
+
+// GetRetainedReference returns the reference that replaces the retention reference r in a move.
+func (r Reference) GetRetainedReference() Reference {
+	r.Name = blob.RetainedPrefix + strings.TrimPrefix(r.Name, referencePrefix)
+	return r
+}
+
+func (t *transaction) queueMove(reference Reference) error {
+	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING", reference.getColumns()...)
+}
+
+// ClaimMoves returns up to limit retention references whose moves are due at now, and makes them due again after ClaimDuration.
+func (c *Catalog) ClaimMoves(ctx context.Context, now time.Time, limit int) ([]Reference, error) {
+	const condition = " FROM retention_moves WHERE due_at <= $1 ORDER BY due_at LIMIT "
+	return claimRows[Reference](ctx, c, "SELECT due_at"+condition+"1",
+		"UPDATE retention_moves SET due_at = $3 WHERE (reference, blob_id) IN (SELECT reference, blob_id"+condition+"$2"+
+			c.getSkipLockedClause()+") RETURNING reference, blob_id, owner", now, limit)
+}
+
+// BeginMove makes the retained reference of reference garbage with the same release time. It reports whether that may be added,
+// which is while neither is due or claimed at cutoff. The result is confirmed by the replicas.
+func (c *Catalog) BeginMove(ctx context.Context, reference Reference, cutoff time.Time) (isRetained bool, err error) {
+	retainedName, claimEnd := reference.GetRetainedReference().Name, cutoff.Add(ClaimDuration)
+	if cutoff.Before(dueNow) {
+		claimEnd = dueNow.Add(ClaimDuration)
+	}
+	err = c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.runStatement(`INSERT INTO garbage SELECT $1, blob_id, owner, bucket_name, released_at FROM garbage
+			WHERE reference = $2 AND blob_id = $3 AND released_at > $4 ON CONFLICT DO NOTHING`,
+			retainedName, reference.Name, &reference.BlobID, claimEnd); err != nil {
+			return err
+		}
+		rows, err := queryRows[number](t.ctx, t, "SELECT released_at FROM garbage WHERE reference IN ($1, $2) AND blob_id = $3 AND released_at > $4",
+			retainedName, reference.Name, &reference.BlobID, claimEnd)
+		if isRetained = len(rows) == 2; err != nil {
+			return err
+		}
+		return t.requireReplication()
+	})
+	return isRetained && err == nil, err
+}
+
+// FinishMove removes the move of reference. If isMoved, the retained reference exists, and reference becomes due.
+func (c *Catalog) FinishMove(ctx context.Context, reference Reference, isMoved bool) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if isMoved {
+			if err := t.runStatement("UPDATE garbage SET released_at = 0 WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID); err != nil {
+				return err
+			}
+		}
+		return t.runStatement("DELETE FROM retention_moves WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID)
+	})
+}
