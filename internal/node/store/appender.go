@@ -247,16 +247,20 @@ func (a *PairAppender) startWrite(ctx context.Context) error {
 	a.writeResult = result
 	go func() {
 		defer written.Release()
-		result <- s.writeInBackground(ctx, file, written.Bytes[:size], offset)
+		result <- s.writeInBackground(ctx, target, file, written.Bytes[:size], offset)
 	}()
 	return nil
 }
 
-func (s *Store) writeInBackground(ctx context.Context, file vfs.File, data []byte, offset int64) error {
+func (s *Store) writeInBackground(ctx context.Context, target *segment, file vfs.File, data []byte, offset int64) error {
 	for len(data) > 0 {
 		size := min(len(data), s.scheduler.GetRequestSize())
 		if err := s.runBackground(ctx, size, func() error {
-			if _, err := file.WriteAt(data[:size], offset); err != nil {
+			// An erasure uses the page cache, which is coherent only with the direct writes that do not overlap it in time.
+			target.writeMutex.Lock()
+			_, err := file.WriteAt(data[:size], offset)
+			target.writeMutex.Unlock()
+			if err != nil {
 				return s.recordWriteError(nil, err)
 			}
 			return nil
@@ -265,6 +269,9 @@ func (s *Store) writeInBackground(ctx context.Context, file vfs.File, data []byt
 		}
 		data, offset = data[size:], offset+int64(size)
 	}
+	s.segments.mutex.Lock()
+	defer s.segments.mutex.Unlock()
+	target.appendedSize = offset
 	return nil
 }
 

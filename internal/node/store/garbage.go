@@ -57,6 +57,24 @@ func (set *segmentSet) takeGarbage(target *segment) (garbage []extent) {
 	return garbage
 }
 
+// isWritten reports whether no appender will write in garbage after its erasure. The caller holds segmentSet.mutex.
+func (s *segment) isWritten(garbage extent) bool {
+	return !s.isAppending || garbage.getEnd() <= s.appendedSize
+}
+
+// takeWrittenGarbage is takeGarbage for the extents that satisfy isWritten.
+func (set *segmentSet) takeWrittenGarbage(target *segment) (written []extent) {
+	for _, garbage := range set.takeGarbage(target) {
+		if target.isWritten(garbage) {
+			written = append(written, garbage)
+		} else {
+			target.garbage = append(target.garbage, garbage)
+			set.garbageCount++
+		}
+	}
+	return written
+}
+
 func (s *garbageState) hasGarbage() bool { return len(s.garbage) > 0 || s.needsSweep }
 
 func (s *garbageState) isQuiet(now time.Time) bool {
@@ -101,11 +119,11 @@ func (set *segmentSet) takeDueGarbage(isUrgent, hasLostIndex bool, isKept func(n
 		isCompactionDue := candidate.isSparse() && candidate.postponedUntil.IsZero() && candidate.writerCount == 0 &&
 			candidate.liveBytes > 0
 		isDue := isUrgent || candidate.isQuiet(now) && !isCompactionDue
-		if isDue && len(candidate.garbage) > 0 && !candidate.isAppending && !candidate.mayHoldUnindexedPairs(hasLostIndex) &&
+		if isDue && slices.ContainsFunc(candidate.garbage, candidate.isWritten) && !candidate.mayHoldUnindexedPairs(hasLostIndex) &&
 			(candidate.liveBytes+int64(candidate.writerCount) > 0 || isKept(candidate.number)) {
 			candidate.isErasing = true
 			candidate.referenceCount++
-			due = append(due, garbageBatch{candidate, set.takeGarbage(candidate), candidate.relocationSequence, candidate.claimedEnd})
+			due = append(due, garbageBatch{candidate, set.takeWrittenGarbage(candidate), candidate.relocationSequence, candidate.claimedEnd})
 		}
 	}
 	return due
@@ -142,12 +160,4 @@ func mergeExtents(extents []extent) []extent {
 		}
 	}
 	return merged
-}
-
-// sweepModifiedSegments erases the garbage again in the files that were written after their latest erasure, since an older
-// copy of a file has deleted content.
-func (set *segmentSet) sweepModifiedSegments() {
-	for _, loaded := range set.segments {
-		loaded.needsSweep = loaded.needsSweep || loaded.erasureTime != 0 && loaded.erasureTime != loaded.modificationTime
-	}
 }

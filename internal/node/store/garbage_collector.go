@@ -30,12 +30,14 @@ type garbageCollector struct {
 	unknownFileCount atomic.Int64
 
 	// Only one of Run's tasks uses each of these.
-	erasedBytes           map[uint64]int64 // the value of erasedBytesKey
-	unverifiedPaths       map[string]bool
-	unknownFilesCheckedAt time.Time
+	modificationsCheckedAt time.Time
+	erasedBytes            map[uint64]int64 // the value of erasedBytesKey
+	unverifiedPaths        map[string]bool
+	unknownFilesCheckedAt  time.Time
 }
 
 func (g *garbageCollector) collectGarbage(ctx context.Context) error {
+	g.checkErasedSegments(ctx)
 	return errors.Join(
 		g.retryUnreadablePairs(ctx), g.removeEmptySegments(ctx), g.setUnknownFilesAside(ctx),
 		g.sweepSegments(ctx), g.compactSegments(ctx), g.eraseGarbage(ctx),
@@ -117,7 +119,7 @@ func (g *garbageCollector) eraseGarbage(ctx context.Context) (err error) {
 func (g *garbageCollector) eraseExtents(ctx context.Context, next *garbageBatch, pause time.Duration) (_ fs.FileInfo, err error) {
 	path := g.store.segments.getPath(next.target.number)
 	// OpenReadWrite would create a missing file.
-	if info, err := g.store.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < next.claimedEnd {
+	if info, err := g.store.segments.checkModification(next.target); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < next.claimedEnd {
 		g.store.segments.unlistSegment(next.target.number)
 		return nil, nil
 	} else if err != nil {
@@ -128,6 +130,8 @@ func (g *garbageCollector) eraseExtents(ctx context.Context, next *garbageBatch,
 		return nil, err
 	}
 	defer file.Close()
+	// Also a failed erasure may change the file.
+	defer g.store.segments.recordVersion(next.target)
 	for index, garbage := range next.extents {
 		if index%erasureBurst == 0 && !g.store.GetUsage().isFull {
 			wait.Sleep(ctx, time.Duration(min(erasureBurst, len(next.extents)-index))*pause)

@@ -61,6 +61,7 @@ type segment struct {
 	referenceCount int                    // readers and writers
 	writerCount    int
 	isAppending    bool          // a PairAppender owns it
+	appendedSize   int64         // the end of that appender's completed writes
 	isDamaged      bool          // see markDamaged
 	isUnlisted     bool          // see unlistSegment
 	idleElement    *list.Element // in segmentSet.idleFiles while file is open without references
@@ -119,6 +120,8 @@ type garbageState struct {
 	isErasing  bool
 	// erasureTime is the file's modification time after the latest erasure, in Unix seconds, or 0.
 	erasureTime int64
+	// version is that of the latest erasure or checkModification.
+	version fileVersion
 
 	firstGarbageAt, lastGarbageAt time.Time
 	postponedUntil                time.Time // no compaction before this time
@@ -179,6 +182,7 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 		allocatedSize := min(disk.GetAllocatedSize(info), info.Size())
 		set.segments[number] = &segment{
 			number: number, modificationTime: info.ModTime().Unix(), size: info.Size(), holeBytes: info.Size() - allocatedSize,
+			garbageState: garbageState{version: fileVersion{info.Size(), info.ModTime()}},
 		}
 		set.totalBytes += allocatedSize
 	}

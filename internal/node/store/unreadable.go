@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/vanterra/gimbal/internal/base/durable"
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
@@ -67,7 +68,7 @@ func (g *garbageCollector) retryUnreadablePairs(ctx context.Context) error {
 	return nil
 }
 
-// rereadPair verifies an unreadable pair. Neither result is set if the error persists.
+// rereadPair verifies and syncs an unreadable pair. Neither result is set if the error persists.
 func (g *garbageCollector) rereadPair(pair identifiedPair) (isIntact, isDamaged bool) {
 	number := pair.location.segment
 	info, err := g.store.config.FS.Stat(g.store.segments.getPath(number))
@@ -79,8 +80,19 @@ func (g *garbageCollector) rereadPair(pair identifiedPair) (isIntact, isDamaged 
 		return false, true
 	}
 	g.store.segments.closeCachedFile(number)
-	err = g.store.verifyPair(pair.id, pair.Pair)
+	if err = g.store.verifyPair(pair.id, pair.Pair); err == nil {
+		err = g.store.segments.syncPath(number)
+	}
 	return err == nil, errors.Is(err, errChecksumMismatch)
+}
+
+// syncPath makes the content and the name of a segment's file durable. Another program may have replaced it without a sync.
+func (set *segmentSet) syncPath(number uint64) error {
+	file, err := set.fs.Open(set.getPath(number))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.SyncData(), file.Close(), durable.SyncDirectory(set.fs, set.directory))
 }
 
 // discardUnreadablePair leaves the bytes of pair to a sweep, which skips them if an entry refers to them again. It requires
