@@ -142,10 +142,24 @@ export class GimbalClient {
 
   async #uploadBlob(id: string, content: Blob, options: UploadOptions): Promise<StoredBlob> {
     const budget = new RetryBudget(this.#options.retryBudgetMs);
-    for (;;) {
+    for (let failureCount = 0; ; failureCount++) {
+      // Every second attempt goes to a substitute, since the owner may be cut off from the nodes.
+      const { owner, substitute = owner } = this.#router.selectRoute(id, 0, failureCount >> 1);
+      const gateway = failureCount % 2 ? substitute : owner;
+      const startMs = performance.now();
+      let sendingMs = 0;
+      const onProgress: UploadOptions["onProgress"] = (progress) => {
+        sendingMs = performance.now() - startMs;
+        options.onProgress?.(progress);
+      };
       try {
-        return await uploadContent(this.getUrl(id), id, content, { ...options, ...this.#options });
+        const settings = { ...options, ...this.#options, onProgress, probe: gateway.probe };
+        return await uploadContent(`${gateway.baseUrl}/v1/blobs/${id}`, id, content, settings);
       } catch (error) {
+        if (!options.signal?.aborted && error instanceof GimbalError && error.code === "network") {
+          gateway.suspendRequests();
+        }
+        budget.exemptTime(sendingMs);
         await budget.waitForRetry(error, options.signal);
       }
     }

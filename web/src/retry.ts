@@ -16,6 +16,11 @@ export class RetryBudget {
     this.#failureCount = 0;
   }
 
+  /** Exempts `durationMs` of the last attempt from the budget. */
+  exemptTime(durationMs: number): void {
+    this.#deadlineMs += durationMs;
+  }
+
   /** Waits until the next attempt is due, or throws `error` if there must be none. */
   async waitForRetry(error: unknown, signal?: AbortSignal): Promise<void> {
     signal?.throwIfAborted();

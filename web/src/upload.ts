@@ -1,5 +1,6 @@
 import { createStatusError, GimbalError } from "./errors.js";
 import { createHasher } from "./hasher.js";
+import type { QueueProbe } from "./probe.js";
 import { startTimer } from "./timer.js";
 
 export interface UploadOptions {
@@ -25,6 +26,12 @@ export interface StoredBlob {
   expiresAt: Date | undefined;
   /** The proof that the blob is saved, for `gimbal verify`. The page does not verify it. */
   certificate: string;
+}
+
+interface AttemptSettings extends UploadOptions {
+  stallTimeoutMs: number;
+  /** That of the attempt's gateway. */
+  probe: QueueProbe;
 }
 
 /** A gateway sends nothing while it stores a body, which may take this long per byte: 8 s per MiB. */
@@ -71,7 +78,7 @@ export async function uploadContent(
   blobUrl: string,
   id: string,
   content: Blob,
-  options: UploadOptions & { stallTimeoutMs: number },
+  options: AttemptSettings,
 ): Promise<StoredBlob> {
   const url = `${blobUrl}?${formatQuery(options)}`;
   const reservations: string[] = [];
@@ -114,21 +121,38 @@ function sendContent(
   url: string,
   content: Blob,
   reservations: string[],
-  { token, signal, onProgress, stallTimeoutMs }: UploadOptions & { stallTimeoutMs: number },
+  { token, signal, onProgress, stallTimeoutMs, probe }: AttemptSettings,
 ): Promise<XMLHttpRequest> {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
     const request = new XMLHttpRequest();
     const abortRequest = () => request.abort();
-    // The timer starts with the first progress, since the request may wait in the browser's queue until then.
-    let timer: ReturnType<typeof startTimer>;
-    request.upload.onprogress = ({ loaded }) => {
+    let timer: ReturnType<typeof startTimer> | undefined;
+    /**
+     * Aborts the request after `stallTimeoutMs`, unless the gateway answers a probe and `mayWait` has resolved to true at this
+     * check or the previous one. One negative result may only mean that the request has just left the browser's queue.
+     */
+    const restartTimer = (mayWait?: (latencyMs: number) => boolean | Promise<boolean>, wasWaiting = true) => {
       clearTimeout(timer);
-      timer = startTimer(abortRequest, stallTimeoutMs + (loaded < content.size ? 0 : content.size * storageMsPerByte));
+      const ownTimer = startTimer(async () => {
+        const latencyMs = mayWait && (await probe.measureLatency(stallTimeoutMs / 2));
+        const isWaiting = latencyMs !== undefined && (await mayWait?.(latencyMs)) === true;
+        if (timer === ownTimer) {
+          latencyMs !== undefined && (isWaiting || wasWaiting) ? restartTimer(mayWait, isWaiting) : abortRequest();
+        }
+      }, stallTimeoutMs);
+      timer = ownTimer;
+    };
+    // Until its first progress, the request may wait in the browser's queue.
+    restartTimer((latencyMs) => probe.checkPoolIsFull(stallTimeoutMs / 2, latencyMs));
+    request.upload.onprogress = ({ loaded }) => {
+      const storageDeadlineMs = performance.now() + content.size * storageMsPerByte;
+      restartTimer(loaded < content.size ? undefined : () => performance.now() < storageDeadlineMs);
       onProgress?.({ sentBytes: loaded, totalBytes: content.size });
     };
     request.onloadend = () => {
       clearTimeout(timer);
+      timer = undefined;
       signal?.removeEventListener("abort", abortRequest);
       if (request.status === 0) {
         reject(new GimbalError("network", `upload to ${url} failed or stalled`));
