@@ -28,6 +28,8 @@ const (
 	maxForwardPartCount = 64
 	// acceptanceTimeout is how long a request waits for a gateway that has no substitute.
 	acceptanceTimeout = 5 * time.Second
+	// writeSuspension is how long forwarded requests avoid a gateway that has answered one with 503.
+	writeSuspension = 30 * time.Second
 	// deletionRetention exceeds the time until every gateway knows of a deletion.
 	deletionRetention = 2 * wire.FreshnessWindow
 )
@@ -65,6 +67,31 @@ func (u *Upstream) recordDeletion(id blob.ID, m *member) {
 	added := &deletion{m}
 	u.deletions.Store(id, added)
 	time.AfterFunc(deletionRetention, func() { u.deletions.CompareAndDelete(id, added) })
+}
+
+func (m *member) isRefusingWrites() bool {
+	refusalTime := m.writeRefusalTime.Load()
+	return refusalTime != nil && time.Since(*refusalTime) < writeSuspension
+}
+
+// selectWriteGateway returns the best gateway for key that has refused no write lately, or else the one whose refusal is oldest. A gateway's
+// state describes only its reads: it may lack a writer key, room in its spool or a quorum, and a retry must then reach another.
+func (u *Upstream) selectWriteGateway(key route.Key) *member {
+	set := u.gateways.Load()
+	var refusing []*route.Gateway
+	var oldest *member
+	for _, m := range set.members {
+		if m.isRefusingWrites() && m.getState() != route.StateUnreachable {
+			refusing = append(refusing, m.route)
+			if oldest == nil || m.writeRefusalTime.Load().Before(*oldest.writeRefusalTime.Load()) {
+				oldest = m
+			}
+		}
+	}
+	if index, state := u.selector.SelectGateway(key, set.routes, refusing); index >= 0 && (state != route.StateUnreachable || oldest == nil) {
+		return set.members[index]
+	}
+	return oldest
 }
 
 // forwarding is one request at the gateway that has accepted it.
@@ -111,8 +138,8 @@ func (u *Upstream) ForwardRequest(ctx context.Context, request ForwardedRequest)
 	if request.BlobID != nil {
 		key, selected = route.NewKey(*request.BlobID, 0), u.findDeletionGateway(*request.BlobID)
 	}
-	if selected == nil || selected.getState() != route.StateHealthy {
-		selected, _ = u.selectGateway(key, nil)
+	if selected == nil || selected.getState() != route.StateHealthy || selected.isRefusingWrites() {
+		selected = u.selectWriteGateway(key)
 	}
 	var tried []*route.Gateway
 	for err := errNoGateways; ; selected, _ = u.selectGateway(key, tried) {
@@ -130,6 +157,9 @@ func (u *Upstream) ForwardRequest(ctx context.Context, request ForwardedRequest)
 		if f.close(); errors.Is(forwardError, errUnaccepted) {
 			err = forwardError
 			continue
+		}
+		if response.Status == http.StatusServiceUnavailable {
+			selected.writeRefusalTime.Store(new(time.Now()))
 		}
 		if request.BlobID != nil && request.Head.Method == http.MethodDelete && response.ChangedID != nil {
 			u.recordDeletion(*request.BlobID, selected)

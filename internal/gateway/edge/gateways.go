@@ -49,6 +49,8 @@ type member struct {
 	fetchDelay atomic.Int64
 	isProbing  atomic.Bool
 	probeTime  atomic.Pointer[time.Time]
+	// writeRefusalTime is that of its latest 503 to a forwarded request, or nil.
+	writeRefusalTime atomic.Pointer[time.Time]
 	// readCounts has the open attempts of rpc.ClassRead by connection.
 	readCounts [maxConnectionCount]atomic.Int32
 }
