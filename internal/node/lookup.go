@@ -82,6 +82,9 @@ func (s *service) prepareCommit(request *wire.LookupRequest, vote *wire.Vote) er
 			return err
 		}
 	}
+	if err := s.mergeWriteBack(request); err != nil {
+		return err
+	}
 	var rank blob.Rank
 	reservation := request.Reservation
 	if reservation != nil {
@@ -173,6 +176,9 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	vote.IsAbandoned = vote.IsAbandoned && entry.GetShards() == vote.Held
 	if err == nil && (isAbsentToOwner || vote.IsAbandoned) {
 		vote.OpenIntent, err = s.findOpenIntent(undecided, entry, *request.Audience, now)
+	}
+	if err == nil && (visible == nil || vote.IsAbandoned) {
+		err = s.listRemovals(entry, request.GetAudience(), now, vote)
 	}
 	return err
 }

@@ -65,7 +65,6 @@ func (c *Client) collectVotes(ctx context.Context, tally *Tally, isDecided func(
 		member, _ := tally.Committee.GetMember(node)
 		polls = append(polls, &ownerPoll{member: member, owned: owned, delay: lookupBackoff.MinDelay, dueTime: time.Now()})
 	}
-	request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: tally.request}
 	finished, timer := make(chan *ownerPoll, len(polls)), time.NewTimer(lookupBackoff.MaxDelay)
 	defer timer.Stop()
 	for isSecondRoundDue := false; ; {
@@ -79,6 +78,9 @@ func (c *Client) collectVotes(ctx context.Context, tally *Tally, isDecided func(
 			case poll.dueTime.IsZero():
 			case isSecondRoundDue || !poll.dueTime.After(now):
 				poll.dueTime, poll.requestedAt = time.Time{}, tally.voteCount
+				header := tally.request
+				header.WriteBack = tally.listWriteBack(poll.owned)
+				request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: header}
 				waitGroup.Go(func() {
 					var part rpc.Part
 					poll.vote, part, poll.err = Call[Vote](ctx, c, poll.member, request)

@@ -269,7 +269,7 @@ func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt in
 	}
 	// A record that expires changes the answer and not the digest.
 	if previous := t.Ballots[index]; vote.hasSameRecords(&previous.Vote) && previous.Authoritative == vote.Authoritative &&
-		previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) && (previous.OpenIntent == nil) == (vote.OpenIntent == nil) {
+		previous.UnlistedDigest == vote.UnlistedDigest && previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) && (previous.OpenIntent == nil) == (vote.OpenIntent == nil) {
 		ballot.UnchangedFrom, ballot.UnchangedUntil = previous.UnchangedFrom, requestedAt
 	}
 	t.Ballots[index] = ballot

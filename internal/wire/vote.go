@@ -32,6 +32,8 @@ type LookupRequest struct {
 	Intent *blob.Record `cbor:"60,keyasint,omitempty"`
 	// Ending, if set, is a withdrawal or a settlement that the node merges first.
 	Ending *blob.Record `cbor:"61,keyasint,omitempty"`
+	// WriteBack has records from other votes, which the node makes durable before it reads its own; see write_back.go.
+	WriteBack []blob.Record `cbor:"190,keyasint,omitempty"`
 	// MinExpiresAt replaces Intent before format 3, and is at most the expiry of the record to commit.
 	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
 	// IsUnsigned replaces a withdrawal before format 3: no record was signed under ReleasedLockID.
@@ -91,6 +93,10 @@ type Vote struct {
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the
 	// audience may see. It is comparable only with the same node's, and 0 if the node does not report it.
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`
+	// Removals is the records that may have replaced one which the audience could read, if the vote calls the blob absent.
+	Removals []blob.Record `cbor:"190,keyasint,omitempty"`
+	// UnlistedDigest covers such records that are not in Removals, because they are too many or their key is retired.
+	UnlistedDigest RecordDigest `cbor:"191,keyasint,omitzero"`
 }
 
 // hasSameRecords reports whether the node that sent earlier and then v has gained no record for the audience in between.

@@ -103,7 +103,8 @@ And settling by *any* higher certificate, after the delay, was expected to fail.
 
 - **A 404 during a deletion is not final if it counts a missed write.** C missed the upload, only A has the tombstone, and the liar denies the blob. B, C and the liar can then store an intent in time (6 steps).
   B and the liar can also just serve the blob, so this needs no intent and holds today. The searches above exempt that 404.
-  Requiring equal digests for every 404 removes the exemption (5,971,665 and 503,753 states). Rejected: a blob whose private references keep changing would never get its 404. It is in [the limits](../../docs/limits.md).
+  Requiring equal digests for every 404 removes the exemption (5,971,665 and 503,753 states). That was rejected, since a blob whose private references keep changing would never get its 404.
+  [A write-back](../bugs/bug-7301-absence-counts-a-missed-upload.md) has since fixed it, and every search above passes without the exemption.
 - **Not modelled:** liveness, commit locks, a deletion of all references, private ranks, clock skew, and the reads without `f + 1` fresh shards.
   A 404 is one step, and so is a handover with its fence. The earlier models of [references](references.md) cover those two.
 

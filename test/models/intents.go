@@ -49,7 +49,7 @@ const (
 	Deleter
 )
 
-// Variant changes the final rules. All but AnyCertificateSettles and AbsenceNeedsEqualDigest violate a property.
+// Variant changes the final rules. All but AnyCertificateSettles violate a property.
 type Variant string
 
 // The variants of IntentModel.
@@ -71,8 +71,7 @@ const (
 	PublisherHasNoIntent     Variant = "publication without an intent"
 	SmallAbandonmentQuorum   Variant = "abandoned on f + 1 shards"
 	DenialIgnoresIntent      Variant = "denial ignores the intent"
-	EveryAbsenceIsFinal      Variant = "every 404 is final"
-	AbsenceNeedsEqualDigest  Variant = "every 404 is final and needs equal digests"
+	NoWriteBack              Variant = "404 without a write-back"
 )
 
 // IntentModel is one reference of a blob, with concurrent operations on it.
@@ -116,6 +115,8 @@ type node struct {
 	intentBits, voteBits uint8
 	// isMarked means that the node got its live records while it lacked its pair, and so denies them.
 	lacksPair, isMarked bool
+	// cannotMark means that it got them as a new owner, from a source without a mark.
+	cannotMark bool
 }
 
 type operation struct {
@@ -196,28 +197,19 @@ func (m IntentModel) isAbsent(s *IntentState, n node) bool {
 	return !s.isReadable(n) || n.isMarked
 }
 
-// hasMissedWrite reports whether n lacks a certified record that has not expired.
-func (m IntentModel) hasMissedWrite(s *IntentState, n node) bool {
-	for certified := range s.certified.yieldRecords {
-		if certified.isLive(s.clock) && (n.record < certified || n.isMarked) {
-			return true
-		}
-	}
-	return m.IsAddition && (n.other == otherMissing || n.isMarked && n.other == otherStored) && s.clock < initialExpiry
+// includesRemovals reports whether n has every record of other that may have replaced a readable one.
+func (s *IntentState) includesRemovals(n, other node) bool {
+	isRemoval := other.record.getRank() > 0 && !other.record.isLive(s.clock)
+	return (!isRemoval || n.record >= other.record) && (other.other != otherDeleted || n.other == otherDeleted)
 }
 
-// canAnswer404 reports whether two honest nodes call the blob absent. With mustBeFinal, it ignores a 404 that
-// counts a missed write beside a tombstone, unless the variant makes that final too.
-func (m IntentModel) canAnswer404(s *IntentState, mustBeFinal bool) bool {
+// canAnswer404 reports whether two honest nodes call the blob absent. With needsWriteBack, they must also share their
+// removals. The write-back itself is a merge, which any node can perform at any step.
+func (m IntentModel) canAnswer404(s *IntentState, needsWriteBack bool) bool {
 	for index, first := range s.nodes {
 		second := s.nodes[(index+1)%3]
-		switch {
-		case !m.isAbsent(s, first) || !m.isAbsent(s, second):
-		case m.Variant == AbsenceNeedsEqualDigest:
-			if first.record == second.record && first.other == second.other {
-				return true
-			}
-		case !mustBeFinal || m.Variant == EveryAbsenceIsFinal || !m.hasMissedWrite(s, first) && !m.hasMissedWrite(s, second):
+		if m.isAbsent(s, first) && m.isAbsent(s, second) &&
+			(!needsWriteBack || s.includesRemovals(first, second) && s.includesRemovals(second, first)) {
 			return true
 		}
 	}
@@ -269,6 +261,9 @@ func (n node) getSortKey() (key uint64) {
 	if n.isMarked {
 		key |= 1 << 41
 	}
+	if n.cannotMark {
+		key |= 1 << 42
+	}
 	return key | uint64(n.record)<<32 | uint64(n.reservedRank)<<24 | uint64(n.other)<<16 | uint64(n.intentBits)<<8 | uint64(n.voteBits)
 }
 
@@ -277,7 +272,8 @@ func (m IntentModel) VisitSuccessors(s IntentState, visit func(string, IntentSta
 	visitSorted := func(action string, next IntentState) {
 		for index, n := range next.nodes { // A record bounds the ranks as its reservation does.
 			next.nodes[index].reservedRank = max(n.reservedRank, n.record.getRank())
-			next.nodes[index].isMarked = n.lacksPair && next.isReadable(n)
+			isPairMissing := n.lacksPair && next.isReadable(n)
+			next.nodes[index].isMarked, next.nodes[index].cannotMark = isPairMissing && !n.cannotMark, isPairMissing && n.cannotMark
 		}
 		slices.SortFunc(next.nodes[:], func(a, b node) int { return cmp.Compare(a.getSortKey(), b.getSortKey()) })
 		visit(action, next)
@@ -287,7 +283,7 @@ func (m IntentModel) VisitSuccessors(s IntentState, visit func(string, IntentSta
 		next.clock++
 		visitSorted("expire", next)
 	}
-	if next := s; !s.hasAnswered404 && m.canAnswer404(&s, true) {
+	if next := s; !s.hasAnswered404 && m.canAnswer404(&s, m.Variant != NoWriteBack) {
 		next.hasAnswered404 = true
 		visitSorted("answer 404", next)
 	}
@@ -334,7 +330,7 @@ func (m IntentModel) visitNodeActions(s IntentState, nodeIndex int, visit func(s
 	if m.HasCollection && !n.lacksPair && !s.isReadable(n) {
 		visitNode("collect pair", func(n *node) { n.lacksPair = true })
 	}
-	if n.isMarked && s.countPairs() > 0 { // The liar supplies the second sliver.
+	if (n.isMarked || n.cannotMark) && s.countPairs() > 0 { // The liar supplies the second sliver.
 		visitNode("repair pair", func(n *node) { n.lacksPair = false })
 	}
 	// The new owner has merged the liar and the two other honest nodes. Votes of the previous epoch do not count.
@@ -344,6 +340,7 @@ func (m IntentModel) visitNodeActions(s IntentState, nodeIndex int, visit func(s
 		visitNode("hand over", func(n *node) {
 			*n = node{
 				record: max(a.record, b.record), reservedRank: max(a.reservedRank, b.reservedRank), other: max(a.other, b.other), lacksPair: n.lacksPair,
+				cannotMark: !n.isMarked,
 			}
 			if m.Variant != HandoverDropsIntents {
 				n.intentBits = a.intentBits | b.intentBits

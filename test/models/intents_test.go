@@ -42,6 +42,8 @@ func TestIntentRules(t *testing.T) {
 		{variant: FinalRules, roles: "WR", maxRank: 3},
 		{variant: FinalRules, roles: "WD", maxRank: 3},
 		{variant: FinalRules, roles: "WR", maxRank: 1, isAddition: true},
+		{variant: FinalRules, roles: "WD", maxRank: 2, hasMissedUpload: true},
+		{variant: FinalRules, roles: "WR", maxRank: 1, isAddition: true, hasMissedUpload: true},
 		{variant: FinalRules, roles: "WR", maxRank: 5, hasMissedUpload: true, isLarge: true},
 		{variant: FinalRules, roles: "WR", maxRank: 3, isAddition: true, hasMissedUpload: true, isLarge: true},
 		{variant: FinalRules, roles: "WRR", maxRank: 3, isLarge: true},
@@ -53,8 +55,6 @@ func TestIntentRules(t *testing.T) {
 		{variant: FinalRules, roles: "WRD", maxRank: 2, isAddition: true, isLarge: true},
 		{variant: FinalRules, roles: "WWR", maxRank: 1, isAddition: true, isLarge: true},
 		{variant: FinalRules, roles: "WPR", maxRank: 2, isAddition: true, isLarge: true},
-		{variant: AbsenceNeedsEqualDigest, roles: "WR", maxRank: 3, isAddition: true, hasMissedUpload: true, isLarge: true},
-		{variant: AbsenceNeedsEqualDigest, roles: "WRD", maxRank: 2, hasMissedUpload: true, isLarge: true},
 		{variant: AnyCertificateSettles, roles: "WPR", maxRank: 2, isLarge: true},
 		{variant: AnyCertificateSettles, roles: "WPD", maxRank: 3, isLarge: true},
 		{variant: FinalRules, roles: "WR", maxRank: 1, hasCollection: true},
@@ -79,7 +79,8 @@ func TestIntentRules(t *testing.T) {
 		{variant: ResolverCopiesLiveRecord, roles: "WRD", maxRank: 2, expectedViolation: Revival},
 		{variant: TombstoneAllowsIntent, roles: "WD", maxRank: 2, expectedViolation: Revival},
 		{variant: PublisherHasNoIntent, roles: "PD", maxRank: 2, expectedViolation: Revival},
-		{variant: EveryAbsenceIsFinal, roles: "WR", isAddition: true, hasMissedUpload: true, expectedViolation: Revival},
+		{variant: NoWriteBack, roles: "WD", maxRank: 2, hasMissedUpload: true, expectedViolation: Revival},
+		{variant: NoWriteBack, roles: "WR", isAddition: true, hasMissedUpload: true, expectedViolation: Revival},
 	} {
 		name := fmt.Sprintf("%s,%s,rank=%d,addition=%t,missed=%t,collection=%t", c.variant, c.roles, c.maxRank, c.isAddition, c.hasMissedUpload, c.hasCollection)
 		t.Run(name, func(t *testing.T) {

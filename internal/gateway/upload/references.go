@@ -158,7 +158,7 @@ func newRecommit(target Target, edit func(*plan)) operation {
 		Target: target, needsContent: true, needsLiveRecord: true, isIndependentOf: isLiveInEitherCase,
 		// One tombstone rules out a commit unless a quorum lacks it. ErrNotFound needs a quorum too (invariant I5).
 		isDecided: func(tally *wire.Tally) bool {
-			return tally.IsAbsent() || tally.IsLive() || (tally.HasQuorum() &&
+			return tally.IsAbsenceFinal() || tally.IsLive() || (tally.HasQuorum() &&
 				tally.Live.Count() >= tally.Committee.Params.GetDecodeThreshold() && !tally.Record.IsTombstone())
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {

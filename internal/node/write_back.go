@@ -1,0 +1,53 @@
+package node
+
+import (
+	"crypto/subtle"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/wire"
+)
+
+// maxScannedRecordCount bounds the work of a vote on a blob with many references.
+const maxScannedRecordCount = 1024
+
+// listRemovals sets Removals and UnlistedDigest of vote, which calls the blob of entry absent to audience.
+func (s *service) listRemovals(entry store.Entry, audience blob.Audience, now time.Time, vote *wire.Vote) (err error) {
+	current, isComplete := s.config.Agent.GetCommittee(), false
+	if entry.GetRecordCount() <= maxScannedRecordCount {
+		isComplete, err = s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
+			switch {
+			case !wire.IsRemoval(current, &record) || record.IsLive(now) && audience.CanRead(&record):
+			case current.IsWriterKeyActive(record.WriterKey):
+				vote.Removals = append(vote.Removals, record)
+			default:
+				subtle.XORBytes(vote.UnlistedDigest[:], vote.UnlistedDigest[:], record.Signature[:])
+			}
+			return len(vote.Removals) <= wire.MaxRemovalCount
+		})
+	}
+	if !isComplete {
+		vote.Removals, vote.UnlistedDigest = nil, vote.Digest
+	}
+	return err
+}
+
+// mergeWriteBack makes the records of request.WriteBack durable.
+func (s *service) mergeWriteBack(request *wire.LookupRequest) error {
+	if len(request.WriteBack) == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(request.WriteBack, func(record blob.Record) bool { return record.ID != request.ID }) {
+		return fmt.Errorf("the write-back of blob %s has a record of another blob", request.ID)
+	}
+	s.commitLocks.waitBeforeSync(request.WriteBack)
+	for _, record := range request.WriteBack {
+		if _, err := s.mergeRecord(record); err != nil {
+			return err
+		}
+	}
+	return s.store.SyncForAcknowledgement()
+}
