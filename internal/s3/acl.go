@@ -49,7 +49,7 @@ func (b *backend) prepareVisibilityChange(ctx context.Context, bucket *catalog.B
 	if err != nil || !isPublic {
 		return err
 	}
-	err = b.committer.checkPublishable(b.gateways.getReader(bucket, object, bucket.Owner), object.BlobID)
+	err = b.committer.checkPublishable(b.gateways.getReader(object, bucket.Owner), object.BlobID)
 	if errors.Is(err, errBlobDeleted) {
 		if current, err := b.Catalog.FindObject(b.ctx, bucket, key); err != nil {
 			return err

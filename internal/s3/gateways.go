@@ -131,13 +131,11 @@ func (r blobReader) withRequestID(requestID string) blobReader {
 	return blobReader{r.fastClient.WithRequestID(requestID), r.client.WithRequestID(requestID), r.visibility}
 }
 
-func (g *gateways) getReader(bucket *catalog.Bucket, object *catalog.Object, callerOwner string) blobReader {
-	owner, visibility := bucket.Owner, client.Private
+// getReader returns a reader that acts for owner. With an empty one, it reads only a blob that is public by ID.
+func (g *gateways) getReader(object *catalog.Object, owner string) blobReader {
+	visibility := client.Private
 	if object.IsPublic {
 		visibility = client.Public
-	}
-	if object.IsLegacy && callerOwner != bucket.Owner { // A restore by 81d8f49 may have lost the object's withdrawal.
-		owner = ""
 	}
 	return blobReader{
 		g.getTokenClient(g.config.Token, true).ForOwner(owner), g.getClient(owner),

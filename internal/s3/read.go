@@ -72,14 +72,31 @@ func (b *backend) visitReadableObject(
 		} else if object.Reference == previous.Reference && object.Grant == previous.Grant {
 			return errBlobDeleted
 		}
-		bucket := getRequest(ctx).bucket
-		reader := b.gateways.getReader(bucket, object, getAccount(ctx).Access).withRequestID(getRequest(ctx).getID())
-		err = visit(readableObject{object, bucket, reader})
-		if !errors.Is(err, errBlobDeleted) {
+		if err := b.visitAuthorizedObject(ctx, object, visit); !errors.Is(err, errBlobDeleted) {
 			return err
 		}
 		previous = object
 	}
+}
+
+// visitAuthorizedObject reads for a caller other than the owner only what is public by ID, unless the grant is still to be added.
+// The catalog may have lost a withdrawal, as a snapshot from just before a crash has, but the cluster has its tombstone.
+func (b *backend) visitAuthorizedObject(ctx context.Context, object *catalog.Object, visit func(readableObject) error) error {
+	bucket := getRequest(ctx).bucket
+	visitAs := func(owner string) error {
+		return visit(readableObject{object, bucket, b.gateways.getReader(object, owner).withRequestID(getRequest(ctx).getID())})
+	}
+	if isOwner(ctx, bucket) {
+		return visitAs(bucket.Owner)
+	} else if err := visitAs(""); !errors.Is(err, errBlobDeleted) {
+		return err
+	}
+	if isPending, err := b.Catalog.IsGrantPending(b.ctx, bucket, object); err != nil {
+		return err
+	} else if isPending {
+		return visitAs(bucket.Owner)
+	}
+	return visitAs("") // The add may have finished since the first attempt.
 }
 
 // selection is the range of an object that a read asks for.

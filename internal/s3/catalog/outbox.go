@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 )
 
@@ -128,6 +129,12 @@ func (c *Catalog) IsGrantCurrent(ctx context.Context, entry Entry) (isCurrent bo
 		return t.requireReplication()
 	})
 	return isCurrent && err == nil, err
+}
+
+// IsGrantPending reports whether the outbox still has an add of the grant of object.
+func (c *Catalog) IsGrantPending(ctx context.Context, bucket *Bucket, object *Object) (bool, error) {
+	entries, err := queryRows[Entry](ctx, c, selectEntries+" WHERE bucket_id = $1 AND object_key = $2 AND reference = $3", bucket.ID, object.Key, object.Grant)
+	return slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.IsTombstone && !entry.IsLegacyWithdrawal() }), err
 }
 
 // DeleteEntries removes executed entries.
