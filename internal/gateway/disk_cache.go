@@ -22,8 +22,14 @@ func (g *Gateway) newDiskCache() *diskcache.Cache {
 	}
 	return diskcache.New(diskcache.Config{
 		Directory: g.config.DiskCacheDirectory, Capacity: g.config.DiskCacheBytes, QueueCapacity: g.config.MemoryBytes / diskQueueDivisor,
-		IsBlocked:     g.isBlocked,
-		HasRevocation: g.hasRevocation, IsPublic: g.isPublic, Logger: g.config.Logger, Registerer: g.config.Registerer,
+		IsBlocked: g.isBlocked, HasRevocation: g.hasRevocation, HasFeedGap: g.hasFeedGap, GetPublicExpiry: g.getPublicExpiry,
+		GetEpoch: func() uint64 {
+			if c := g.config.GetCommittee(); c != nil {
+				return c.Epoch
+			}
+			return 0
+		},
+		Logger: g.config.Logger, Registerer: g.config.Registerer,
 	})
 }
 
@@ -40,19 +46,33 @@ func (g *Gateway) hasRevocation(id blob.ID) bool {
 	return false
 }
 
-// isPublic makes the liveness check of a HEAD without a token.
-func (g *Gateway) isPublic(ctx context.Context, id blob.ID) (bool, error) {
+// hasFeedGap reports whether the feed has been polled, and yet cannot rule out a deletion of id from firstEpoch on.
+func (g *Gateway) hasFeedGap(id blob.ID, firstEpoch uint64) bool {
+	var checkTime time.Time
+	var isValid bool
+	switch c := g.config.GetCommittee(); {
+	case c == nil || c.GetFormat() < committee.ReferenceFormat:
+	case g.config.Upstream != nil:
+		checkTime, isValid = g.config.Upstream.CheckLease(id, firstEpoch)
+	case g.config.Revocations != nil:
+		checkTime, isValid = g.config.Revocations.CheckLease(c.Params, id, firstEpoch)
+	}
+	return !checkTime.IsZero() && !isValid
+}
+
+// getPublicExpiry makes the liveness check of a HEAD without a token.
+func (g *Gateway) getPublicExpiry(ctx context.Context, id blob.ID) (expiresAt int64, _ error) {
 	c := g.config.GetCommittee()
 	if c == nil {
-		return false, errNoCommittee
+		return 0, errNoCommittee
 	}
 	reader := g.fetcher.NewReader(ctx, fetch.ReadRequest{
 		ID: id, Params: c.Params, ArrivalTime: time.Now(), IsBackground: true, GetRanges: func(int64) []fetch.Range { return nil },
 	})
 	defer reader.Close()
-	_, err := reader.Open()
+	result, err := reader.Open()
 	if errors.Is(err, liveness.ErrNotFound) || errors.Is(err, fetch.ErrBlocked) {
-		return false, nil
+		return 0, nil
 	}
-	return err == nil, err
+	return result.ExpiresAt, err
 }

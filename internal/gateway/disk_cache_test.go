@@ -149,9 +149,9 @@ func TestChecksOfASweepEvictNoResultOfAReader(t *testing.T) {
 		b := g.addVerifiableBlob(100)
 		g.edge.requireRead(b)
 		for range 200 {
-			isPublic, err := g.edge.gateway.isPublic(t.Context(), g.addVerifiableBlob(100).id)
+			expiresAt, err := g.edge.gateway.getPublicExpiry(t.Context(), g.addVerifiableBlob(100).id)
 			require.NoError(t, err)
-			require.True(t, isPublic)
+			require.Positive(t, expiresAt)
 		}
 		require.Zero(t, g.readThroughEdge(b))
 	})

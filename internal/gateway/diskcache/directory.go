@@ -91,7 +91,7 @@ func readSpace(path string) (freeSize, totalSize int64, err error) {
 
 // getSpace limits freeSize to the share of the inodes that are free, since small files exhaust those first.
 func getSpace(status *unix.Statfs_t) (freeSize, totalSize int64) {
-	freeSize, totalSize = int64(status.Bavail*uint64(status.Bsize)), int64(status.Blocks*uint64(status.Bsize))
+	freeSize, totalSize = int64(status.Bavail*getBlockUnit(status)), int64(status.Blocks*getBlockUnit(status))
 	if status.Files > 0 {
 		freeSize = min(freeSize, int64(float64(totalSize)*float64(status.Ffree)/float64(status.Files)))
 	}
@@ -124,7 +124,7 @@ func listNames(root string, index int) (names []fileName, _ error) {
 	return names, err
 }
 
-// listFiles returns the files of one directory. It removes the private files of earlier keys.
+// listFiles returns the stripes of one directory. It removes the private files of earlier keys.
 func (c *Cache) listFiles(index int) (files []fileInfo) {
 	directory := &c.usage.directories[index]
 	directory.mutex.Lock()
@@ -135,6 +135,9 @@ func (c *Cache) listFiles(index int) (files []fileInfo) {
 		c.reportError(causeIO, err)
 	}
 	for _, name := range names {
+		if name.isMarker() {
+			continue
+		}
 		path := c.getPath(name)
 		info, err := os.Lstat(path)
 		if err != nil || name.isPrivate() && name.keyTag != c.key.tag {

@@ -3,8 +3,8 @@
 //
 // Each stripe is one file with its proof (file.go), and the file system is the only index (directory.go). A read verifies
 // the file and has a timeout (read.go). Writes are queued and never synced (write.go), and they evict other files
-// (evict.go). A purge removes blocked and deleted content (purge.go), and a slower sweep whatever else may no longer be
-// served (sweep.go).
+// (evict.go). A purge removes blocked, deleted and expired content (purge.go, expiry.go), and a slower sweep whatever
+// else may no longer be served (sweep.go).
 //
 // journal/design/disk-cache.md has the alternatives and the measurements.
 package diskcache
@@ -33,10 +33,15 @@ type Config struct {
 	Capacity, QueueCapacity int64
 	// HasRevocation reports whether a reference of id has recently been deleted. It and IsBlocked must not block.
 	IsBlocked, HasRevocation func(id blob.ID) bool
-	// IsPublic asks the cluster whether id has a live public reference. An error means that it is undecided.
-	IsPublic   func(ctx context.Context, id blob.ID) (bool, error)
-	Logger     *slog.Logger          // may be nil
-	Registerer prometheus.Registerer // may be nil
+	// HasFeedGap reports whether HasRevocation may miss a deletion of id from firstEpoch on. It must not block.
+	HasFeedGap func(id blob.ID, firstEpoch uint64) bool
+	// GetEpoch returns the current epoch, or 0 while it is unknown.
+	GetEpoch func() uint64
+	// GetPublicExpiry asks the cluster until when id has a live public reference, in Unix milliseconds. The result is 0 if
+	// it has none. An error means that it is undecided.
+	GetPublicExpiry func(ctx context.Context, id blob.ID) (expiresAt int64, _ error)
+	Logger          *slog.Logger          // may be nil
+	Registerer      prometheus.Registerer // may be nil
 }
 
 // Stripe is verified content.
@@ -71,7 +76,7 @@ func New(config Config) *Cache {
 	c.metrics = newMetrics(config.Registerer, c)
 	c.usage.hasEstimate, c.usage.readSpace = make(chan struct{}), readSpace
 	c.reads.slots = make(chan struct{}, maxConcurrentReadCount)
-	c.queue.files, c.queue.names = map[fileName][]byte{}, make(chan fileName, maxQueuedFileCount)
+	c.queue.files, c.queue.names = map[fileName][]byte{}, make(chan queuedName, maxQueuedFileCount)
 	c.evictor.ghosts = make([]atomic.Uint32, min(config.Capacity/blob.DefaultStripeSize+1, maxGhostCount))
 	return c
 }

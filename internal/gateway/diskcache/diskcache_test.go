@@ -67,7 +67,7 @@ func TestDamagedFileIsAMissAndIsWrittenAgain(t *testing.T) {
 				require.NoError(t, errors.Join(os.Remove(path), os.WriteFile(path, damaged, newFileMode)))
 				require.Len(t, h.readStripes(b, 0, 5), 4, "damaged file %d", index)
 				require.NoFileExists(t, path)
-				h.AddStripe(b.id, b.stripes[4], isPrivate)
+				h.AddStripe(b.id, b.stripes[4], isPrivate, blob.NoExpiry)
 				synctest.Wait()
 				require.Equal(t, 5, h.countHits(b))
 				synctest.Wait()
@@ -263,7 +263,8 @@ func FuzzDecodeFile(f *testing.F) {
 
 func FuzzParseFileName(f *testing.F) {
 	f.Add(fileName{index: 7}.String())
-	f.Add(fileName{blob.ID{1}, 65535, "ABCDEFGH"}.String())
+	f.Add(fileName{blob.ID{1}, 65535, "ABCDEFGH", 0}.String())
+	f.Add(fileName{index: 64, expiryTime: 1 << 31}.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if name, isValid := parseFileName(text); isValid {
 			require.Equal(t, text, name.String())

@@ -27,10 +27,12 @@ const (
 var errCorrupt = errors.New("the file is corrupt")
 
 // fileName is "ID.INDEX" for a public stripe. A private one has the encrypted ID, and the tag of the key as a third part.
+// An expiry marker ends in "@" and its expiryTime.
 type fileName struct {
-	id     blob.ID
-	index  int
-	keyTag string
+	id         blob.ID
+	index      int
+	keyTag     string
+	expiryTime int64 // in Unix seconds, or 0 for a stripe
 }
 
 func (n fileName) isPrivate() bool { return n.keyTag != "" }
@@ -40,16 +42,23 @@ func (n fileName) String() string {
 	if n.isPrivate() {
 		text += "." + n.keyTag
 	}
+	if n.isMarker() {
+		text += "@" + strconv.FormatInt(n.expiryTime, 10)
+	}
 	return text
 }
 
 // parseFileName accepts only what fileName.String returns.
 func parseFileName(text string) (name fileName, isValid bool) {
-	idText, rest, _ := strings.Cut(text, ".")
+	stripeText, expiryText, _ := strings.Cut(text, "@")
+	idText, rest, _ := strings.Cut(stripeText, ".")
 	indexText, keyTag, _ := strings.Cut(rest, ".")
 	id, idError := blob.ParseID(idText)
 	index, indexError := strconv.ParseUint(indexText, 10, 31)
-	name = fileName{id, int(index), keyTag}
+	name = fileName{id: id, index: int(index), keyTag: keyTag}
+	if expiryText != "" {
+		name.expiryTime, _ = strconv.ParseInt(expiryText, 10, 64) // After an error, String differs from text.
+	}
 	return name, idError == nil && indexError == nil && (keyTag == "" || len(keyTag) == keyTagSize) && name.String() == text
 }
 
@@ -78,7 +87,7 @@ func transformID(id blob.ID, transform func(destination, source []byte)) blob.ID
 
 func (c *Cache) getFileName(id blob.ID, index int, isPrivate bool) fileName {
 	if isPrivate {
-		return fileName{transformID(id, c.key.nameCipher.Encrypt), index, c.key.tag}
+		return fileName{id: transformID(id, c.key.nameCipher.Encrypt), index: index, keyTag: c.key.tag}
 	}
 	return fileName{id: id, index: index}
 }

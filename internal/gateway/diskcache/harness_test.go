@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,6 +60,16 @@ type harness struct {
 
 	// blocked, revoked and listed (by the feed) are sets of blob IDs, and checkErrors maps an ID to the error of its check.
 	blocked, revoked, listed, checkErrors sync.Map
+	// expiries maps an ID to a time.Time, unless it never expires.
+	expiries            sync.Map
+	epoch, feedMinEpoch atomic.Uint64
+}
+
+func (h *harness) getExpiry(id blob.ID) int64 {
+	if expiry, hasExpiry := h.expiries.Load(id); hasExpiry {
+		return expiry.(time.Time).UnixMilli()
+	}
+	return blob.NoExpiry
 }
 
 // runInBubble runs test in virtual time, which stands still during each access to the disk.
@@ -81,12 +92,16 @@ func (h *harness) createCache() {
 			_, isListed := h.listed.Load(id)
 			return isListed
 		},
-		IsPublic: func(_ context.Context, id blob.ID) (bool, error) {
+		HasFeedGap: func(_ blob.ID, firstEpoch uint64) bool { return firstEpoch < h.feedMinEpoch.Load() },
+		GetEpoch:   h.epoch.Load,
+		GetPublicExpiry: func(_ context.Context, id blob.ID) (int64, error) {
 			if err, hasError := h.checkErrors.Load(id); hasError {
-				return false, err.(error)
+				return 0, err.(error)
 			}
-			_, isRevoked := h.revoked.Load(id)
-			return !isRevoked, nil
+			if _, isRevoked := h.revoked.Load(id); isRevoked || h.getExpiry(id) <= time.Now().UnixMilli() {
+				return 0, nil
+			}
+			return h.getExpiry(id), nil
 		},
 	})
 	h.usage.readSpace = func(string) (int64, int64, error) { return 1 << 50, 1 << 50, nil }
@@ -106,7 +121,7 @@ func (h *harness) restartCache() {
 
 func (h *harness) queueBlob(b testBlob, isPrivate bool) {
 	for _, stripe := range b.stripes {
-		h.AddStripe(b.id, stripe, isPrivate)
+		h.AddStripe(b.id, stripe, isPrivate, h.getExpiry(b.id))
 	}
 }
 

@@ -16,8 +16,9 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// A sweep checks every cached blob, and so finds what a purge does not: expiries, and the deletions that the feed no
-// longer covers. Content that cannot be checked, which includes all private content, is removed after maxUncheckedAge.
+// A sweep checks every cached blob, and so finds what a purge does not: distant expiries, and the deletions that the
+// feed no longer covers.
+// Content that cannot be checked, which includes all private content, is removed after maxUncheckedAge.
 // So nothing outlasts its revocation by more than maxUncheckedAge + maxSweepDuration of running time.
 const (
 	maxUncheckedAge  = 12 * time.Hour
@@ -114,12 +115,13 @@ func (c *Cache) checkBlobs(ctx context.Context, publicFiles map[blob.ID][]fileNa
 	startTime, interval := time.Now(), min(checkInterval, timeout/2/time.Duration(max(len(publicFiles), 1)))
 	for id, names := range publicFiles {
 		group.Go(func() error {
-			isPublic, err := false, checkCtx.Err()
+			expiresAt, err := int64(0), checkCtx.Err()
 			if err == nil {
-				isPublic, err = c.config.IsPublic(checkCtx, id)
+				expiresAt, err = c.config.GetPublicExpiry(checkCtx, id)
 			}
 			switch {
-			case err == nil && isPublic:
+			case err == nil && expiresAt != 0:
+				c.updateMarkers(names, expiresAt)
 			case err == nil:
 				c.removeFiles(names, causeRevoked)
 			case ctx.Err() == nil && time.Since(checkTime) > maxUncheckedAge:
@@ -138,6 +140,10 @@ func (c *Cache) checkBlobs(ctx context.Context, publicFiles map[blob.ID][]fileNa
 
 func (c *Cache) removeFiles(names []fileName, cause removalCause) {
 	for _, name := range names {
-		c.removeFile(name, cause)
+		if name.isMarker() {
+			c.removeMarker(name)
+		} else {
+			c.removeFile(name, cause)
+		}
 	}
 }

@@ -22,13 +22,19 @@ const (
 type writeQueue struct {
 	mutex sync.RWMutex
 	files map[fileName][]byte
-	names chan fileName // of the files that no writer has taken
+	names chan queuedName // of the files that no writer has taken
 	// size is the memory of files, and writingSize the space that the running writes will take.
 	size, writingSize atomic.Int64
 }
 
-// AddStripe queues a copy of stripe, or drops it if the disk has fallen behind. It does not block.
-func (c *Cache) AddStripe(id blob.ID, stripe Stripe, isPrivate bool) {
+type queuedName struct {
+	name      fileName
+	expiresAt int64
+}
+
+// AddStripe queues a copy of stripe, or drops it if the disk has fallen behind. It does not block. expiresAt ends the
+// reference by which it was read, and is in Unix milliseconds or blob.NoExpiry.
+func (c *Cache) AddStripe(id blob.ID, stripe Stripe, isPrivate bool, expiresAt int64) {
 	if c.queue.size.Load()+int64(len(stripe.Data)) > c.config.QueueCapacity {
 		c.metrics.droppedWrites.Inc()
 		return
@@ -48,7 +54,7 @@ func (c *Cache) AddStripe(id blob.ID, stripe Stripe, isPrivate bool) {
 	default:
 		c.queue.files[name] = file
 		c.queue.size.Add(int64(cap(file)))
-		c.queue.names <- name
+		c.queue.names <- queuedName{name, expiresAt}
 	}
 }
 
@@ -67,8 +73,9 @@ func (c *Cache) writeQueuedFiles(ctx context.Context) {
 	<-c.usage.hasEstimate
 	for ctx.Err() == nil || len(c.queue.names) > 0 {
 		select {
-		case name := <-c.queue.names:
-			c.writeQueuedFile(name)
+		case queued := <-c.queue.names:
+			c.writeQueuedFile(queued.name)
+			c.createMarker(queued.name, queued.expiresAt)
 		case <-ctx.Done():
 		}
 	}

@@ -58,11 +58,11 @@ func (r *Reader) isStreamingFromDisk() bool {
 }
 
 // storeStripes passes the stripes of a successful fetch to the disk. Only its result shows whether they are private.
-func (f *fetch) storeStripes(isPrivate bool) {
+func (f *fetch) storeStripes(result cache.Result) {
 	for offset, stripe := range f.stripes { // Only the goroutine of the fetch changes them.
 		if stripe != nil {
 			stored := diskcache.Stripe{Index: f.request.FirstStripe + offset, Data: stripe.Data, Proof: stripe.Proof}
-			f.fetcher.config.Disk.AddStripe(f.request.ID, stored, isPrivate)
+			f.fetcher.config.Disk.AddStripe(f.request.ID, stored, result.IsPrivate, result.ExpiresAt)
 		}
 	}
 }

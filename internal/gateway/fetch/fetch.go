@@ -188,7 +188,7 @@ func (f *fetch) completeRequest(request Request, result cache.Result, sourceName
 		f.resultEntry = s.cache.AddResult(f.request.Audience, result, cache.Origin{IsBackground: f.isBackground && !f.isShared.Load()})
 	}
 	if err == nil && s.config.Disk != nil {
-		f.storeStripes(result.IsPrivate)
+		f.storeStripes(result)
 	}
 	s.limiter.Finish(&f.ticket, err == nil, s.config.Origin.GetQueueDelay())
 	f.finish(result, sourceName, err)
