@@ -80,6 +80,7 @@ func (b *backend) prepareDeletion(ctx context.Context, bucketName string) error 
 
 func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
 	output := &s3.DeleteObjectOutput{}
+	getRequest(ctx).queued.waitForEarlierWrites(b.ctx)
 	if err := b.prepareDeletion(ctx, *input.Bucket); err != nil {
 		return output, err
 	}
@@ -87,7 +88,7 @@ func (b *backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput)
 		Key: input.Key, VersionId: input.VersionId,
 		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
 	}, b.getWriteOrder(ctx))
-	if err != nil {
+	if getRequest(ctx).queued.leaveQueue(); err != nil {
 		return output, err
 	}
 	getRequest(ctx).isSkipped = commit.IsSkipped

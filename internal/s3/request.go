@@ -37,6 +37,7 @@ type request struct {
 	arrival catalog.Arrival
 	// receivedAt is the instance's time directly after arrival was issued.
 	receivedAt time.Time
+	queued     *queuedWrite
 	// isSkipped is the IsSkipped of the request's commit.
 	isSkipped bool
 	// bucket is the latest that the request has looked up. versitygw asks for it several times.
@@ -152,11 +153,16 @@ func (b *backend) routeRequest(r *request) error {
 		return b.refuseRequest(r, err)
 	}
 	if !r.isRead() && r.Method() != http.MethodOptions {
+		if r.isQueued() {
+			r.queued = b.writeQueue.addWrite(r.Path())
+			defer r.queued.leaveQueue()
+		}
 		var err error
-		if r.arrival, err = b.Catalog.RecordArrival(b.ctx); err != nil {
+		r.arrival, err = b.Catalog.RecordArrival(b.ctx)
+		r.receivedAt = time.Now()
+		if r.queued.setSequence(r.arrival.Sequence); err != nil {
 			return b.refuseRequest(r, err)
 		}
-		r.receivedAt = time.Now()
 	}
 	if err := b.waitForWriteAuthentication(r); err != nil {
 		return b.refuseRequest(r, err)

@@ -83,6 +83,7 @@ type backend struct {
 	activeRequestCount atomic.Int64
 	publicListings     *semaphore.Weighted
 	responseMemory     responseMemory
+	writeQueue         writeQueue
 	isStopping         atomic.Bool
 	// chunkWorkers limits the goroutines of visitTargets beyond the first of each request.
 	chunkWorkers *semaphore.Weighted

@@ -63,10 +63,11 @@ func (b *backend) prepareWrite(
 
 // putObject commits object, whose retention reference exists.
 func (b *backend) putObject(ctx context.Context, bucket *catalog.Bucket, object *catalog.Object, write catalog.Write) error {
+	getRequest(ctx).queued.waitForEarlierWrites(b.ctx)
 	commit, err := b.committer.commitObject(b.getWriter(ctx), bucket, object, func() (catalog.Commit, error) {
 		return b.Catalog.PutObject(b.ctx, bucket, object, write)
 	})
-	if err != nil {
+	if getRequest(ctx).queued.leaveQueue(); err != nil {
 		return err
 	}
 	getRequest(ctx).Set(blobIDHeader, object.BlobID.String())

@@ -6,4 +6,5 @@
 - **Fix:** It gets 503, unless the key or part has the same content, headers and visibility. This replaces the special check of a copy's source. See [the design](../design/s3-retries.md).
 - **Test:** `TestOvertakenUploadSucceedsOnlyIfTheKeyHasItsObject`. The tests in `s3_write_order_test.go` and `order_test.go` that expected that 200 now expect 503, and
   `TestS3ConcurrentOverwritesSucceedAndLeaveOneReference` uses the SDK's retries.
-- **Cost:** Concurrent writers of one key need retries, and a slow upload can exhaust them beside frequent fast ones.
+- **Cost:** A write waits up to 2 s for earlier ones of its key on the same instance (`TestQueuedWritesCommitInTheOrderOfTheirSequences`). Other concurrent writers of one key need retries,
+  and a slow upload can exhaust them beside frequent fast ones.

@@ -20,7 +20,8 @@ The SDKs name the call in `Amz-Sdk-Invocation-Id`, and number its attempts in `A
 | Give every retry the sequence of its first attempt, committed or not | Rejected: with rule 2, an overtaken upload could never succeed, so concurrent writers would fail for good. A call without a committed attempt overlaps all writes since its start, so it may follow them. Only a publication is held to more, since it acts on content that its caller may never have seen. |
 | Record each arrival | Rejected: a write before authentication, and none is possible in the failure that matters, an unreachable catalog. |
 | Answer 503 to an overtaken deletion too | Rejected: its retry would delete the later object. The object that it addressed is gone, so it keeps its 204. |
-| Let a later upload wait for an earlier one, to save retries | Not built. 16 boto3 clients that each overwrote one key 25 times needed 91 retries and had no failure (one run, on a loaded machine). |
+| Rule 2 alone | 16 boto3 clients each overwrote one key 25 times. With retries they needed 91 and had no failure. Without, 163 of 400 calls failed, in 2.1 s (one run each, on a loaded machine). |
+| Let a write wait for the earlier ones of its key and instance, until 2 s after their arrival | Chosen. Without retries, none of the 400 calls failed in three runs, of 2.0 to 3.4 s. Forms, completions and other instances are not queued. |
 | One clock offset for each access key, or each address and `User-Agent` | Rejected: machines share keys and proxies, aws-cli's `User-Agent` names its command, and one sample cannot tell an offset from a delay. |
 
 ## What no server can order

@@ -1,6 +1,7 @@
 package refsync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -79,7 +80,11 @@ func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 		return err
 	}
 	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, &Condition{entry.Era, checkGrant})
-	if err == nil || errors.Is(err, errGrantEnded) || errors.Is(checkGrant(ctx), errGrantEnded) {
+	if err != nil && !errors.Is(err, errGrantEnded) {
+		// A later write explains a missing blob, so ErrBlobDeleted needs a successful check.
+		err = cmp.Or(checkGrant(ctx), err)
+	}
+	if errors.Is(err, errGrantEnded) {
 		return nil
 	}
 	return err
