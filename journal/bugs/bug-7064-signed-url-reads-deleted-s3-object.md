@@ -4,7 +4,7 @@
 - **Symptom:** A buyer's URL from `gimbal sign` still got 200 after the object and its bucket were deleted, for the 48 hours of the retention.
 - **Cause:** The content was retained under the object's own reference, through which a token that names the blob may read.
 - **Fix:** The collector moves the content to a reference below `s3/retained/`, which the nodes exclude for signed tokens, and deletes the old one. The new name is garbage before it
-  is added, and the add is conditional, so it outlives no purge. A restore gives the object a new retention reference. The migration queues existing garbage.
+  is added, and the add is conditional, so it outlives no purge. A restore gives the object a new retention reference, also during a move: a first version left an orphan then. The migration queues existing garbage.
   Another owner for retained content was rejected: its owner could no longer read it by ID.
 - **Test:** `TestS3SignedURLDoesNotReadRetainedContent`, `TestRestoreRevivesAnObjectFromItsRetainedReference`. `TestCatalogFollowsTheModel` now runs the moves.
 - **Cost and limit:** A deletion or replacement causes two more writes to the cluster, one more tombstone and three more transactions, in the background; not timed. The URL works until

@@ -86,8 +86,13 @@ func (c *comparison) markObject(row catalog.ObjectRow) (isRetained, isGranted bo
 	if isRetained, err = c.listing.markNamed(retention, false); err == nil && row.Object.IsPublic {
 		isGranted, err = c.listing.markNamed(grant, true)
 	}
+	if err == nil {
+		var isMoved bool
+		isMoved, err = c.markMoved(retention)
+		isRetained = isRetained && !isMoved // Both references of an interrupted move become garbage.
+	}
 	if err == nil && !isRetained {
-		err = errors.Join(c.listing.markName(retention, stateRelated), c.markMoved(retention))
+		err = c.listing.markName(retention, stateRelated)
 	}
 	if err == nil {
 		err = errors.Join(c.listing.markRelated(retention, stateRelated), c.listing.markRelated(grant, stateRelated))
@@ -95,13 +100,13 @@ func (c *comparison) markObject(row catalog.ObjectRow) (isRetained, isGranted bo
 	return isRetained, isGranted, err
 }
 
-// markMoved keeps a restore from making an orphan of the retained reference that has replaced retention since the backup. retention
-// is or becomes garbage, whose move queues that reference again.
-func (c *comparison) markMoved(retention catalog.Reference) error {
+// markMoved reports whether a restore finds the live retained reference of retention, and keeps that from becoming an orphan.
+// retention is or becomes garbage, whose move queues it again.
+func (c *comparison) markMoved(retention catalog.Reference) (isMoved bool, _ error) {
 	if !c.isRestore {
-		return nil
+		return false, nil
 	}
-	return c.listing.markName(retention.GetRetainedReference(), stateNamed)
+	return c.listing.markNamed(retention.GetRetainedReference(), false)
 }
 
 // markQueued marks the orphans, the garbage, and the grants whose tombstones are queued.
@@ -121,7 +126,9 @@ func (c *comparison) markQueued(ctx context.Context) error {
 	}
 	err = c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) (err error) {
 		for index := 0; index < len(page) && err == nil; index++ {
-			err = errors.Join(markReference(page[index], false), c.markMoved(page[index]))
+			if _, err = c.markMoved(page[index]); err == nil {
+				err = markReference(page[index], false)
+			}
 		}
 		return err
 	})

@@ -9,10 +9,16 @@ import (
 	"github.com/vanterra/gimbal/client"
 )
 
-func TestRestoreRevivesAnObjectFromItsRetainedReference(t *testing.T) {
+func TestRestoreRevivesAnObjectFromItsRetainedReference(t *testing.T) { checkRestoreOfMove(t, true) }
+
+func TestRestoreDuringAMoveLeavesNoOrphan(t *testing.T) { checkRestoreOfMove(t, false) }
+
+func checkRestoreOfMove(t *testing.T, isMoveFinished bool) {
 	runWithFixture(t, func(f *fixture) {
 		retention, _ := f.putObject("deleted", "deleted", false)
-		delete(f.cluster.live, retention)
+		if isMoveFinished {
+			delete(f.cluster.live, retention)
+		}
 		f.cluster.live[retention.GetRetainedReference()] = client.Private
 
 		summary, err := FinishRestore(f.Context(), f.getConfig(false), false)
