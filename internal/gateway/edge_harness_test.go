@@ -44,6 +44,8 @@ type edgeGroup struct {
 
 	policy           membership.Policy
 	isControllerDown atomic.Bool
+	// unlistedGatewayID, if set, is omitted from the directory.
+	unlistedGatewayID atomic.Pointer[string]
 	// isFirstGatewayIsolated makes Config.ReachesShards of the gateway with index 0 return false.
 	isFirstGatewayIsolated atomic.Bool
 	// isFirstGatewayUnconfirmed stops the renewals of that gateway's policy.
@@ -95,7 +97,7 @@ func (g *edgeGroup) newAgent(disk vfs.FS, self identity.Peer) *membership.Agent 
 
 func (g *edgeGroup) addGateway(id string) {
 	self := identity.Peer{Role: identity.RoleGateway, ID: id}
-	agent, host := g.newAgent(vfs.NewMem(), self), g.network.NewHost(self)
+	agent := g.newAgent(vfs.NewMem(), self)
 	require.NoError(g.t, agent.InstallCommittee(g.keys.Committee.Bytes()))
 	agent.ConfirmPolicy()
 	go func() {
@@ -110,6 +112,12 @@ func (g *edgeGroup) addGateway(id string) {
 	config.ReachesShards = func() bool { return id != getGatewayID(0) || !g.isFirstGatewayIsolated.Load() }
 	member := g.startGateway(g.t, config)
 	g.gateways = append(g.gateways, member)
+	g.serveGateway(id, member)
+}
+
+// serveGateway listens for the calls of edges, also after rpctest.Network.Kill.
+func (g *edgeGroup) serveGateway(id string, member *harness) {
+	host := g.network.NewHost(identity.Peer{Role: identity.RoleGateway, ID: id})
 	endpoint := rpc.NewEndpoint(rpc.Config{Network: host})
 	g.t.Cleanup(endpoint.Close)
 	listener, err := host.Listen(id)
@@ -156,6 +164,9 @@ func (g *edgeGroup) ExchangeEdgeReport(ctx context.Context, report membership.Ed
 	directory := membership.EdgeDirectory{GatewayAddresses: map[string]string{}}
 	for index := range g.gateways {
 		directory.GatewayAddresses[getGatewayID(index)] = getGatewayID(index)
+	}
+	if id := g.unlistedGatewayID.Load(); id != nil {
+		delete(directory.GatewayAddresses, *id)
 	}
 	if g.isControllerDown.Load() || directory.GetHash() == report.DirectoryHash && !wait.Sleep(ctx, membership.PollDuration) {
 		return directory, errors.New("no controller answers")

@@ -23,6 +23,8 @@ const (
 	initialRoundTrip                   = 100 * time.Millisecond
 	// answerMargin is how much longer than a round trip an answer may take.
 	answerMargin = 20 * time.Millisecond
+	// gatewayRetention exceeds a restart, during which the leader does not list the gateway.
+	gatewayRetention = 10 * time.Minute
 	// maxAttemptCount limits the gateways that one request is sent to.
 	maxAttemptCount = 8
 	// A connection delivers at most its send buffer per round trip, which is 4 MiB by Linux's default. So beyond
@@ -42,6 +44,8 @@ type member struct {
 	target       rpc.Target
 	route        *route.Gateway
 	creationTime time.Time
+	// presenceTime is when it was last listed or reachable. Upstream.gatewaysMutex guards it.
+	presenceTime time.Time
 	// receivedBytes counts the replies of all calls, so it shows whether the gateway runs.
 	receivedBytes atomic.Int64
 	roundTrip     ewma.AtomicDuration
@@ -58,7 +62,7 @@ type member struct {
 func (u *Upstream) newMember(id, address string) *member {
 	m := &member{
 		upstream: u, target: rpc.Target{Role: identity.RoleGateway, ID: id, Address: address},
-		route: route.NewGateway(id), creationTime: time.Now(),
+		route: route.NewGateway(id), creationTime: time.Now(), presenceTime: time.Now(),
 	}
 	m.roundTrip.Store(int64(initialRoundTrip))
 	m.probeTime.Store(&time.Time{})
@@ -159,7 +163,8 @@ func (m *member) startCall(request rpc.Request, events chan<- event, maxPartCoun
 
 func (m *member) startCallWith(request rpc.Request, deliver func(event), maxPartCount int) *call {
 	c := &call{member: m, sendTime: time.Now(), deliver: deliver, remainingCount: maxPartCount, seenBytes: m.receivedBytes.Load()}
-	request.ReceivedBytes = &m.receivedBytes
+	// A gateway whose dial has failed is selected only as the last resort, and may have restarted since.
+	request.ReceivedBytes, request.SkipsBackoff = &m.receivedBytes, true
 	c.pending = m.upstream.config.Endpoint.StartInline(m.target, request, c)
 	return c
 }
@@ -247,15 +252,18 @@ func (p probe) OnDone(err error) {
 	p.isProbing.Store(false)
 }
 
-// setGateways adds the gateways in addresses, and removes those that it lacks and that are unreachable. So a new leader,
-// which does not know all of them yet, changes no route. It reports whether the set has changed.
+// setGateways adds the gateways in addresses, and removes those that it has lacked for gatewayRetention while they were unreachable. So neither
+// a restart nor a new leader, which does not know all of them yet, changes a route. It reports whether the set has changed.
 func (u *Upstream) setGateways(addresses map[string]string) (hasChanged bool) {
 	u.gatewaysMutex.Lock()
 	defer u.gatewaysMutex.Unlock()
 	previous := u.gateways.Load().members
 	members := slices.DeleteFunc(slices.Clone(previous), func(m *member) bool {
 		address, isListed := addresses[m.target.ID]
-		return isListed && address != m.target.Address || !isListed && len(addresses) > 0 && m.getState() == route.StateUnreachable
+		if isListed || len(addresses) == 0 || m.getState() != route.StateUnreachable {
+			m.presenceTime = time.Now()
+		}
+		return isListed && address != m.target.Address || time.Since(m.presenceTime) > gatewayRetention
 	})
 	for id, address := range addresses {
 		if !slices.ContainsFunc(members, func(m *member) bool { return m.target.ID == id }) {

@@ -62,7 +62,7 @@ func (e *Endpoint) startCall(call *PendingCall, target Target, request Request) 
 	}
 	key := e.getRouteKey(target, request.Class)
 	key.index = cmp.Or(key.index, request.ConnectionIndex)
-	client, err := e.getClient(key)
+	client, err := e.getClient(key, request.SkipsBackoff)
 	if err != nil {
 		return err
 	}

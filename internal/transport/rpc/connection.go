@@ -62,7 +62,7 @@ type connection struct {
 	flushTimer *time.Timer
 	isDelayed  bool // flushTimer is running
 	hasSent    bool // since the last tick
-	isAwaited  bool // a call was cancelled, perhaps because the peer is dead, and nothing has arrived since
+	isAwaited  bool // a ping was sent or a call cancelled, perhaps because the peer is dead, and nothing has arrived since
 
 	queuedSize     int // unsent bytes of messages
 	queuedReadSize int // this connection's share of Endpoint.queuedReadSize

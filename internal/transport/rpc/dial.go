@@ -76,19 +76,20 @@ func (e *Endpoint) IsConnected(target Target, class Class) bool {
 // KeepConnected opens the connection for class in the background, so that a burst of calls needs no handshake. Without
 // calls, the connection then stays open for at least 270 s.
 func (e *Endpoint) KeepConnected(target Target, class Class) {
-	client, err := e.getClient(routeKey{target: target, lane: class.GetLane()})
+	client, err := e.getClient(routeKey{target: target, lane: class.GetLane()}, false)
 	if err != nil {
 		return // A later call dials again.
 	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.idleTicks >= clientIdleTicks/10 {
+		client.isAwaited = true // After a partition, TCP's backoff could otherwise stall the next calls behind this ping.
 		client.sendControl(frame{kind: framePing})
 	}
 }
 
 // getClient returns the connection for key, which may still be dialing.
-func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
+func (e *Endpoint) getClient(key routeKey, skipsBackoff bool) (*clientConnection, error) {
 	if e.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
@@ -102,7 +103,7 @@ func (e *Endpoint) getClient(key routeKey) (*clientConnection, error) {
 		shard.routes[key] = r
 	}
 	if r.client == nil {
-		if time.Now().Before(r.retryAt) {
+		if !skipsBackoff && time.Now().Before(r.retryAt) {
 			return nil, r.err
 		}
 		client, previousErr := newClientConnection(e, key), r.err

@@ -75,6 +75,8 @@ type Request struct {
 	SendProgress *SendProgress
 	// ConnectionIndex selects one of several connections to the target. It must be 0 in ClassHandover.
 	ConnectionIndex int
+	// SkipsBackoff dials at once after a failed dial. Concurrent calls still share one dial.
+	SkipsBackoff bool
 
 	isInline bool
 }
