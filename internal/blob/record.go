@@ -65,6 +65,11 @@ func (r Record) GetPosition() Position { return Position{r.ID, r.GetKey()} }
 // IsTombstone reports whether the record makes no claim on the content: it is a deletion or a reservation.
 func (r Record) IsTombstone() bool { return r.IsReservation || r.GetRank().GetKind() == KindTombstone }
 
+// IsRemoval reports whether the record may have replaced a certified one of another generation.
+func (r Record) IsRemoval() bool {
+	return !r.IsReservation && r.Purpose == PurposeNone && !r.GetRank().IsFirst()
+}
+
 // IsPrivate reports whether only the reference's owner may read the blob under this record.
 func (r Record) IsPrivate() bool { return !r.IsReservation && r.GetRank().GetKind() == KindPrivate }
 

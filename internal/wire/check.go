@@ -38,4 +38,6 @@ type CheckReply struct {
 	// those that differ from the request's.
 	HasKey       []bool              `cbor:"110,keyasint,omitempty"`
 	OtherRecords map[int]blob.Record `cbor:"111,keyasint,omitempty"`
+	// Removals is the obsolete records that replace some of the request's, and that the index has not yet deleted.
+	Removals []blob.Record `cbor:"190,keyasint,omitempty"`
 }

@@ -19,7 +19,7 @@ const MaxRemovalCount = 256
 // IsRemoval reports whether record, which does not let the lookup's audience read, may have replaced a record that did. A first
 // rank replaces no certified record, and every index has had the certified records that are old.
 func IsRemoval(c *committee.Committee, record *blob.Record) bool {
-	return record != nil && !record.IsReservation && record.Purpose == blob.PurposeNone && !record.GetRank().IsFirst() && !c.IsOld(record)
+	return record != nil && record.IsRemoval() && !c.IsOld(record)
 }
 
 // getRemovals returns the unverified removals of ballot.

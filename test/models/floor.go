@@ -8,7 +8,8 @@ import (
 
 // FloorModel checks the rules of journal/design/tombstone-floor.md. As in IntentModel, the fourth shard is an implicit liar.
 
-// The variants of FloorModel. Each weakens one rule, except Every404IsFinal, which strengthens a property.
+// The variants of FloorModel. Each weakens one rule, except Every404IsFinal, which strengthens a property that needs
+// ConfirmsDrops.
 const (
 	AnyOldRecordMerges       Variant = "a current index merges any old record"
 	NoOldRecordMerges        Variant = "a new owner ignores old records"
@@ -51,6 +52,9 @@ type FloorModel struct {
 	HasLegacyReference bool
 	// StartsWithRestore starts with an old record that only the input of an import has.
 	StartsWithRestore bool
+	// ConfirmsDrops keeps an obsolete tombstone until no index has a lower live record, and makes every 404 final. Without it,
+	// an index drops it at once, as one of d74b435e does.
+	ConfirmsDrops bool
 	// HasLease lets a quorum grant a lease, which the liar keeps.
 	HasLease bool
 }
@@ -194,10 +198,15 @@ func (m FloorModel) isDropped(s *FloorState, n *floorIndex, r floorRecord) bool 
 	return m.isObsolete(s, r) && (!n.isCatchingUp || m.Variant == CatchUpDropsRecords)
 }
 
+// lacksKey reports whether n answers that it has no record.
+func (m FloorModel) lacksKey(s *FloorState, n floorIndex) bool {
+	return n.record == 0 || m.isDropped(s, &n, n.record)
+}
+
 // mergeRecord is the admission rule for a record from any one sender.
 func (m FloorModel) mergeRecord(s *FloorState, n *floorIndex, r floorRecord) {
-	isRefused := m.isOld(s, r) && n.record == 0 && (m.isCurrent(s, *n) || m.Variant == NoOldRecordMerges)
-	if !m.isDropped(s, n, r) && (!isRefused || m.Variant == AnyOldRecordMerges) {
+	isRefused := m.isOld(s, r) && m.lacksKey(s, *n) && (m.isCurrent(s, *n) || m.Variant == NoOldRecordMerges)
+	if (!m.isDropped(s, n, r) || m.ConfirmsDrops && n.record.isLive()) && (!isRefused || m.Variant == AnyOldRecordMerges) {
 		n.record = m.selectHigher(n.record, r)
 	}
 }
@@ -249,8 +258,8 @@ func (m FloorModel) FindViolation(s FloorState) (violation string) {
 		}
 	})
 	// One current index and the liar serve a read. While the tombstone is kept, the next round ends that.
-	for _, n := range s.nodes {
-		isDeleted := n.record < deleted && m.isOld(&s, deleted) || n.record < lastTombstone && s.hasAnswered404 && m.isOld(&s, lastTombstone)
+	for index, n := range s.nodes {
+		isDeleted := n.record < deleted && m.isOld(&s, deleted) || n.record < lastTombstone && s.hasAnswered404 && m.canMissTombstone(&s, index, lastTombstone)
 		if m.isCurrent(&s, n) && n.record.isLive() && isDeleted {
 			return Revival
 		}
@@ -261,6 +270,13 @@ func (m FloorModel) FindViolation(s FloorState) (violation string) {
 		return LostWrite
 	}
 	return cmp.Or(violation, m.findLeaseViolation(&s))
+}
+
+// canMissTombstone reports whether a round of the node at index can end without tombstone.
+func (m FloorModel) canMissTombstone(s *FloorState, index int, tombstone floorRecord) bool {
+	return slices.ContainsFunc([]floorIndex{s.nodes[(index+1)%3], s.nodes[(index+2)%3]}, func(peer floorIndex) bool {
+		return m.isCurrent(s, peer) && peer.record < tombstone
+	})
 }
 
 // floorStep visits the successor that edit produces, if isEnabled.
@@ -295,7 +311,7 @@ func (m FloorModel) VisitSuccessors(s FloorState, visit func(string, FloorState)
 // normalizeState drops what is obsolete, and sorts the nodes.
 func (m FloorModel) normalizeState(s *FloorState) {
 	for _, n := range []*floorIndex{&s.nodes[0], &s.nodes[1], &s.nodes[2], &s.voter, &s.imported} {
-		if m.isDropped(s, n, n.record) {
+		if m.isDropped(s, n, n.record) && !m.ConfirmsDrops {
 			n.record = 0
 		}
 		// Under the final rules nobody reads an index that is behind, and its catch-up can merge the same record again.
@@ -373,7 +389,10 @@ func (m FloorModel) visitWrites(s *FloorState, visitIf floorStep) {
 		certifyRecord := func(s *FloorState) { s.certified |= 1 << a.record }
 		visitIf(isCertifiable && a.record.isLive(), "certify write", certifyRecord)
 		visitIf(isCertifiable && a.record.isTombstone(), "certify deletion", certifyRecord)
-		visitIf(m.Variant == Every404IsFinal && a.record.isTombstone() && b.record.isTombstone(), "answer 404", func(s *FloorState) {
+		// An old record that is certified has reached every index, so its absence there is that of a dropped tombstone.
+		isSavedAndOld := m.isOld(s, s.certified.findHighest(floorRecord.isLive))
+		isAbsent := a.record.isTombstone() && b.record.isTombstone() || isSavedAndOld && !a.record.isLive() && !b.record.isLive()
+		visitIf((m.Variant == Every404IsFinal || m.ConfirmsDrops) && isAbsent, "answer 404", func(s *FloorState) {
 			s.hasAnswered404 = true
 		})
 	})
@@ -435,7 +454,7 @@ func (m FloorModel) visitMerges(s *FloorState, index int, visitIf floorStep) {
 		if !m.isPeer(s, peer) {
 			continue
 		}
-		if peer.record == 0 {
+		if m.lacksKey(s, peer) {
 			lackingCount++
 		}
 		visitNodeIf(true, "complete round", func(n *floorIndex) {
@@ -443,11 +462,22 @@ func (m FloorModel) visitMerges(s *FloorState, index int, visitIf floorStep) {
 			n.syncedEra = s.era
 		})
 		for r := range s.signed.yieldRecords {
-			isHeld := r == peer.record || m.Variant == ReplacementCountsAsHeld && r < peer.record
+			isHeld := r == peer.record && !m.lacksKey(s, peer) || m.Variant == ReplacementCountsAsHeld && r < peer.record
 			visitNodeIf(n.record == 0 && m.isOld(s, r) && isHeld, "admit old record", func(n *floorIndex) { n.record = r })
 		}
 	}
-	visitNodeIf(m.isOld(s, n.record) && lackingCount == 2, "remove refuted record", func(n *floorIndex) { n.record = 0 })
+	visitNodeIf(m.isOld(s, n.record) && !m.lacksKey(s, n) && lackingCount == 2, "remove refuted record", func(n *floorIndex) {
+		// The answers carry the tombstones that are not yet dropped.
+		if highest := max(peers[0].record, peers[1].record); highest > n.record {
+			n.record = highest
+		} else {
+			n.record = 0
+		}
+	})
+	blocksDrop := func(peer floorIndex) bool {
+		return !m.isCurrent(s, peer) || peer.record.isLive() && peer.record < n.record
+	}
+	visitNodeIf(m.isDropped(s, &n, n.record) && !slices.ContainsFunc(peers, blocksDrop), "drop tombstone", func(n *floorIndex) { n.record = 0 })
 }
 
 // visitCatchUp has the round of an index that is not current. That merges any signed record, so it stands for any old disk too.
@@ -475,7 +505,7 @@ func (m FloorModel) visitCatchUp(s *FloorState, index int, visitIf floorStep) {
 		answerCounts[peer.answer]++
 		visitIf(peer.answer == notPolled && m.isPeer(s, peer), "poll peer", func(s *FloorState) {
 			m.mergeIndex(s, &s.nodes[index], peer)
-			if getPeer(s).answer = answeredHolding; peer.record == 0 {
+			if getPeer(s).answer = answeredHolding; m.lacksKey(s, peer) {
 				getPeer(s).answer = answeredLacking
 			}
 		})
@@ -487,7 +517,7 @@ func (m FloorModel) visitCatchUp(s *FloorState, index int, visitIf floorStep) {
 		visitIf(answerCounts[notPolled] <= 1, "finish catching up", func(s *FloorState) {
 			s.clearAnswers()
 			s.voter, s.nodes[index].syncedEra, s.nodes[index].isCatchingUp = floorIndex{}, s.era, false
-			if isPurged {
+			if isPurged && (!m.ConfirmsDrops || !m.isObsolete(s, s.nodes[index].record)) {
 				s.nodes[index].record = 0
 			}
 			if late := s.signed.findHighest(floorRecord.isLive); m.Variant == LateOldRecordMerges {

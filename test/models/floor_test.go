@@ -16,6 +16,9 @@ func TestFloorRules(t *testing.T) {
 	}{
 		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3}},
 		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, IsGrant: true}},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, ConfirmsDrops: true}},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 5, ConfirmsDrops: true}, isLarge: true},
+		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 4, ExtraEraCount: 1, ConfirmsDrops: true}, isLarge: true},
 		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasLegacyReference: true}, isLarge: true},
 		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 3, HasImport: true}, isLarge: true},
 		{operations: "UD", model: FloorModel{Variant: FinalRules, MaxEra: 6}, isLarge: true},
@@ -60,8 +63,8 @@ func TestFloorRules(t *testing.T) {
 	} {
 		m := c.model
 		m.UploadCount, m.DeleteCount = uint8(strings.Count(c.operations, "U")), uint8(strings.Count(c.operations, "D"))
-		name := fmt.Sprintf("%s,%s,eras=%d,extra=%d,expiries=%t,import=%t,grant=%t,legacy=%t,lease=%t",
-			m.Variant, c.operations, m.MaxEra, m.ExtraEraCount, m.HasTwoExpiries, m.HasImport, m.IsGrant, m.HasLegacyReference, m.HasLease)
+		name := fmt.Sprintf("%s,%s,eras=%d,extra=%d,expiries=%t,import=%t,grant=%t,legacy=%t,lease=%t,confirms=%t",
+			m.Variant, c.operations, m.MaxEra, m.ExtraEraCount, m.HasTwoExpiries, m.HasImport, m.IsGrant, m.HasLegacyReference, m.HasLease, m.ConfirmsDrops)
 		t.Run(name, func(t *testing.T) {
 			if c.isLarge && !*searchesLargeModels {
 				t.Skip("needs -large")
@@ -72,7 +75,11 @@ func TestFloorRules(t *testing.T) {
 			if result.Violation != c.expectedViolation {
 				t.Errorf("violation is %q, expected %q", result.Violation, c.expectedViolation)
 			}
-			for _, action := range []string{"certify write", "start era", "hand over", "poll peer"} {
+			actions := []string{"certify write", "start era", "hand over", "poll peer"}
+			if m.ConfirmsDrops {
+				actions = append(actions, "answer 404", "drop tombstone")
+			}
+			for _, action := range actions {
 				if c.expectedViolation == "" && !result.Actions[action] {
 					t.Errorf("action %q was never enabled", action)
 				}

@@ -122,6 +122,7 @@ var mutations = map[string][]patch{
 	"floor-purge-quorum":  {{"internal/node/reconcile/antientropy/catch_up.go", "having[index].Count() >= threshold || lacking[index].Count() < threshold", "lacking[index].IsEmpty()"}},
 	"floor-purge-key":     {{"internal/node/reconcile/antientropy/catch_up.go", "if hasKey {", "if _, isOther := reply.OtherRecords[index]; hasKey && !isOther {"}},
 	"floor-marker":        {{"internal/node/store/marker.go", "x.getEra == nil ||", "true ||"}, {"internal/node/reconcile/assignment/node.go", "synced.markerEra >= n.Agent", "synced.markerEra+1000 >= n.Agent"}},
+	"floor-drop":          {{"internal/node/reconcile/antientropy/drop_confirmation.go", "if awaitedCount > 0 {", "if false {"}, {"internal/node/reconcile/antientropy/drop_confirmation.go", "slices.ContainsFunc(replaced[record.ID], record.Includes)", "false"}},
 	"floor-vote":          {{"internal/wire/old_records.go", "t.old.holders.Count() >= t.Committee.Params.GetDecodeThreshold()", "true"}},
 	"floor-listing":       {{"internal/cluster/inventory/inventory.go", "return m.removeDroppedRecords(ctx)", "return nil"}},
 	"floor-precondition":  {{"internal/node/precondition.go", " && !s.config.Agent.GetCommittee().IsOld(precondition)", ""}},

@@ -186,7 +186,7 @@ func (s *Syncer) verifyPage(ctx context.Context, c *committee.Committee, partiti
 		// A lying peer's other record may have replaced record.
 		if stored, err := s.Store.GetRecord(record.GetPosition()); err != nil {
 			return err
-		} else if stored != nil && c.IsOld(stored) {
+		} else if stored != nil && c.IsOld(stored) && !s.Collector.IsDroppedRemoval(s.GetRoles(), stored) {
 			removed = append(removed, *stored)
 		}
 	}

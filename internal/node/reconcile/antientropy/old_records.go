@@ -48,7 +48,13 @@ func (s *Syncer) splitOldRecords(partition int, records []blob.Record) (admitted
 		switch {
 		case record.GetRank() >= floor || catchUp == catchUpMerging:
 			admitted = append(admitted, record)
-		case catchUp == catchUpNone && !s.Collector.IsDropped(current, &record):
+		case catchUp == catchUpNone && s.Collector.IsDropped(current, &record):
+			if isNeeded, err := s.isRemovalNeeded(current, record); err != nil {
+				return nil, nil, err
+			} else if isNeeded {
+				admitted = append(admitted, record)
+			}
+		case catchUp == catchUpNone:
 			if stored, err := s.findUndroppedRecord(current, record.GetPosition()); err != nil {
 				return nil, nil, err
 			} else if stored != nil {
@@ -107,6 +113,11 @@ func (s *Syncer) describeOldRecords(request wire.CheckRequest, reply *wire.Check
 		if err != nil {
 			return err
 		}
+		if stored == nil {
+			if reply.Removals, err = s.appendRemoval(reply.Removals, current, record); err != nil {
+				return err
+			}
+		}
 		if reply.HasKey[index] = stored != nil; stored != nil && *stored != record {
 			reply.OtherRecords[index] = *stored
 		} else if stored != nil && request.IsRefuted && s.Params.GetPartition(record.ID) == request.Partition {
@@ -125,7 +136,8 @@ func (s *Syncer) requestOldRecordCheck(
 	ctx context.Context, c *committee.Committee, node committee.NodeID, partition int, records []blob.Record,
 ) (reply wire.CheckReply, isValid bool) {
 	reply, err := s.requestRecordCheck(ctx, c, node, wire.CheckRequest{Partition: partition, Records: records, AreOld: true})
-	return reply, err == nil && reply.Epoch == c.Epoch && len(reply.HasKey) == len(records)
+	return reply, err == nil && reply.Epoch == c.Epoch && len(reply.HasKey) == len(records) &&
+		s.mergeRemovals(ctx, c, partition, reply.Removals) == nil
 }
 
 func (s *Syncer) runOldRecordChecks(ctx context.Context) {

@@ -50,6 +50,8 @@ type Collector struct {
 	// maxExpiryTime is the highest Retention.getExpiryTime since DetectClockReversal last returned true.
 	maxExpiryTime atomic.Int64
 
+	dropSignal chan struct{}
+
 	mutex     sync.Mutex
 	schedules []partitionSchedule
 }
@@ -58,6 +60,7 @@ type Collector struct {
 func New(node *assignment.Node, pendingTimeout time.Duration) *Collector {
 	c := &Collector{
 		Node: node, pendingTimeout: pendingTimeout, createdAt: time.Now(), wakeSignal: make(chan struct{}, 1),
+		dropSignal:     make(chan struct{}, 1),
 		schedules:      make([]partitionSchedule, node.Params.PartitionCount),
 		scannedEntries: node.Metrics.ScannedEntries.WithLabelValues("collection"),
 	}
@@ -261,7 +264,7 @@ func (c *Collector) dropObsoleteRecords(
 	expiry = blob.NoExpiry
 	_, scanError := c.Store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
 		if record != *entry.Record && c.isDeletable(retention, &record) {
-			err = c.Store.DeleteRecord(record)
+			err = c.deleteRecord(retention, record)
 		}
 		expiry = min(expiry, getNextExpiry(&record, retention.getExpiryTime()))
 		c.pauseAfterQuantum(ctx)

@@ -81,7 +81,7 @@ func (c *Collector) deleteBatch(partition int, ids []blob.ID) error {
 	}
 	c.Metrics.DeletedPairs.WithLabelValues("collected").Add(float64(totalPairCount))
 	for _, record := range obsoleteRecords {
-		if err := c.Store.DeleteRecord(*record); err != nil {
+		if err := c.deleteRecord(retention, *record); err != nil {
 			return err
 		}
 	}

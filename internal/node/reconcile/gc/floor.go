@@ -62,6 +62,9 @@ func (c *Collector) isDeletable(retention Retention, record *blob.Record) bool {
 // node that gets an outdated committee after a restart still knows which records it may have dropped.
 func (c *Collector) advanceFloor(current *assignment.Roles, partition int) {
 	schedule := &c.schedules[partition]
+	if schedule.cursor == nil && c.takeDropRetry(partition) {
+		schedule.scanAt = time.Time{}
+	}
 	markerEra, _ := c.Store.GetMarker(partition)
 	switch floor := markerEra.GetFloor(); {
 	case floor <= schedule.drop.floor:
@@ -72,5 +75,6 @@ func (c *Collector) advanceFloor(current *assignment.Roles, partition int) {
 		schedule.drop.dueTime = time.Now().Add(delay - max(c.Now().Sub(current.View.Committee.EraStartTime), 0))
 	case !time.Now().Before(schedule.drop.dueTime) && schedule.cursor == nil: // A scan in progress ends first.
 		schedule.drop, schedule.scanAt = dropState{floor: floor}, time.Time{}
+		c.resetDropRetry(partition)
 	}
 }

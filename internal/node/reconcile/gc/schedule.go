@@ -51,6 +51,8 @@ type partitionSchedule struct {
 	scanAt time.Time
 	cursor *blob.ID
 	drop   dropState
+	// unconfirmed requires Collector.mutex.
+	unconfirmed unconfirmedDrops
 }
 
 func (p *partitionSchedule) addRange(ids idRange, due dueTimes) {
