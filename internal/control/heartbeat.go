@@ -71,6 +71,7 @@ func (c *Controller) ServeHeartbeat(ctx context.Context, peer identity.Peer, hea
 		t.mutex.Unlock()
 	}
 	reply.IsWatched, reply.Store = isWatched, t.counters.buildStoreReply(peer, s)
+	reply.Clock = c.config.Now().UnixMilli()
 	if acceptance != nil {
 		reply.Documents.Acceptance = membership.SignDocument(c.config.ClusterKey, acceptance)
 	}

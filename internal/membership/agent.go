@@ -75,6 +75,7 @@ type Agent struct {
 	backgroundWriter  durable.BackgroundWriter
 	// contactTime is when a controller that has recovered its state last answered a poll, or nil.
 	contactTime     atomic.Pointer[time.Time]
+	controllerClock atomic.Pointer[controllerClock]
 	leaseKey        atomic.Pointer[[32]byte]
 	isRevoked       atomic.Bool
 	isSuspended     atomic.Bool

@@ -161,4 +161,6 @@ type HeartbeatReply struct {
 	ConfirmedPolicyVersion uint64 `cbor:"126,keyasint,omitempty"`
 	// LeaseKey is the secret of package lease. Only gateways get it.
 	LeaseKey *[32]byte `cbor:"50,keyasint,omitempty"`
+	// Clock is the leader's wall clock at the end of a poll, in Unix milliseconds, or 0.
+	Clock int64 `cbor:"190,keyasint,omitempty"`
 }

@@ -152,7 +152,7 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	vote.HasLiveReference = state.Entry.Record != nil && state.Entry.Record.IsLive(now)
 	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
 	if request.Reference == blob.AllReferences && request.Reservation != nil {
-		if vote.AbsenceFilter, err = s.buildAbsenceFilter(state.Entry, undecided); err != nil {
+		if err := s.describeReferences(state.Entry, undecided, vote); err != nil {
 			return err
 		}
 	}
@@ -183,24 +183,32 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	return err
 }
 
-// buildAbsenceFilter returns the zero filter if the blob of entry has over maxFilteredRecordCount records.
-func (s *service) buildAbsenceFilter(entry store.Entry, undecided []store.UndecidedRecord) (blob.AbsenceFilter, error) {
+// describeReferences sets AbsenceFilter and ReferenceBound of vote. The filter is zero if the blob of entry has over
+// maxFilteredRecordCount records.
+func (s *service) describeReferences(entry store.Entry, undecided []store.UndecidedRecord, vote *wire.Vote) error {
 	filter, recordCount := blob.NewAbsenceFilter(), 0
-	for _, other := range undecided {
-		filter = filter.WithRecord(other.Record)
+	vote.ReferenceBound = 1
+	addRecord := func(record blob.Record) bool {
+		if recordCount++; recordCount <= maxFilteredRecordCount {
+			filter = filter.WithRecord(record)
+		}
+		if !record.IsTombstone() && record.Purpose == blob.PurposeNone {
+			vote.ReferenceBound = max(vote.ReferenceBound, record.GetRank()+1)
+		}
+		return true
 	}
-	isComplete, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
-		filter, recordCount = filter.WithRecord(record), recordCount+1
-		return recordCount <= maxFilteredRecordCount
-	})
-	if !isComplete {
-		return blob.AbsenceFilter{}, err
+	for _, other := range undecided {
+		addRecord(other.Record)
+	}
+	if _, err := s.store.ScanBlobRecords(entry, nil, addRecord); err != nil || recordCount > maxFilteredRecordCount {
+		return err
 	}
 	state, err := s.store.GetReference(entry.ID, blob.AllReferences) // It may have replaced records during the scan.
 	if state.Record != nil {
 		filter = filter.WithRecord(*state.Record)
 	}
-	return filter, err
+	vote.AbsenceFilter = filter
+	return err
 }
 
 func omitIfEqual(record, sent *blob.Record) *blob.Record {

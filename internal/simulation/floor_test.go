@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster/importer"
 	"github.com/vanterra/gimbal/internal/cluster/inventory"
@@ -182,7 +181,6 @@ func TestFloorRule2WriteContinuesInTheNextEra(t *testing.T) {
 }
 
 func TestFloorRule2DeletionOfAllReferencesContinuesInTheNextEra(t *testing.T) {
-	knownbug.ExpectFailure(t, 6304)
 	runFloorScript(t, func(_ *testing.T, s script) {
 		b := s.storeBlob(0)
 		s.advanceTime(time.Until(s.getStatus().NextEraTime) - 3*time.Second)

@@ -88,6 +88,8 @@ type Vote struct {
 	OpenIntent *blob.Record `cbor:"60,keyasint,omitempty"`
 	// AbsenceFilter covers every record of the blob. It is zero unless the request reserves a rank of blob.AllReferences.
 	AbsenceFilter blob.AbsenceFilter `cbor:"33,keyasint,omitzero"`
+	// ReferenceBound accompanies it, and exceeds the rank of every record that is no tombstone. It is 0 if the node does not report it.
+	ReferenceBound blob.Rank `cbor:"192,keyasint,omitempty"`
 	// HasLiveReference means that the node has a live record of some reference to the blob.
 	HasLiveReference bool `cbor:"50,keyasint,omitempty"`
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the

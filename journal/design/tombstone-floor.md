@@ -193,13 +193,16 @@ An archive has the marker of its index, so rule 7 decides whether it restores re
 
 ## A hidden deletion
 
-A liar can undo a 404 that followed a deletion without a 204 (see [above](#what-gets-weaker)). These remedies were only reasoned, and none is built:
+A liar can undo a 404 that followed a deletion without a 204 (see [above](#what-gets-weaker)). [The last remedy](../bugs/bug-7302-late-tombstone-is-dropped.md) is built, and the others were only reasoned:
 
 | Option | Why not |
 |---|---|
 | Stop taking a tombstone from one sender some eras before its drop | The liar gives it to A just before that cutoff, and with A to B just before the drop. Each further stage excludes one liar, so it takes `f + 1` stages in which every node hears every other. That is Byzantine agreement, and one silent node would stop it. |
 | Keep a tombstone for the retention from its arrival | The liar gives it to B just before A drops it. The window is then short, but each tombstone needs a time of its own, and tries differ for days. |
 | Certify the deletion before a 404 | A read cannot tell whether it was certified, so every 404 would be a write. Edges and gateways without a writer key have none. |
+| Remove a record that `f + 1` synced shards lack, instead of `2f + 1` | One fault beyond `f` would then erase saved blobs. |
+| Sign a late tombstone again before a 404 | A node must abstain until then, also after the drop and after a handover. And rule 5 turns one shard that has dropped the tombstone into `f + 1` that lack the record. |
+| **Delete a tombstone only once every holder lacks the record** | It needs no agreement, since a lack is stable. A liar or a silent node delays the drop, as it can delay the era. |
 
 ## Measured
 

@@ -28,7 +28,7 @@ within a rank. Its reservation shares an honest shard with every certificate, so
 
 - **The delay** is 60 s, as for a deletion. It is shorter if every shard acknowledges the tombstone and no slot has a source. Each reply then has an `IdleTime`, for which the node
   has held no unexpired record of the reference, and the gateway subtracts the shortest. A record that no node got thus costs no delay. The model has only the delay's effect.
-- **Clocks.** A resolver calls a record expired only if its own clock and the nodes' median both do. As in invariant I4, a loss then needs two wrong clocks, but the second is a gateway's and not the controller's.
+- **Clocks.** A resolver calls a record expired only if its own clock and the nodes' median both do. That second clock has since become [the controller's](../bugs/bug-7303-resolution-trusts-the-gateway-clock.md), as in invariant I4.
 - **A private record** of a higher rank settles a public intent like a resolver's tombstone, with the delay. Otherwise the public would get 503 for as long as that record lives.
   The resolver certifies it, and signs a settlement with the rank below it and no expiry. The model has no private ranks, but passes if any higher certificate settles.
 - **An abandoned record** counts as not live if `2f + 1` shards say so in the reservation's votes, as in `deleteAbandonedRecords`.

@@ -146,7 +146,7 @@ func (r *operationRun) preparePlan(tally *wire.Tally, lookupTime time.Time) (pla
 	if err := p.chooseGeneration(r.ID, tally, max(r.minRank, r.initialMinRank)); err != nil {
 		return p, err
 	}
-	if !r.isReadOnly && r.sent.isRepeatedBy(p, tally) {
+	if !r.isReadOnly && r.sent.isRepeatedBy(p, tally, r.request.Reservation) {
 		return p, ErrSuperseded
 	}
 	p.setPreconditionDeadline(tally, lookupTime)

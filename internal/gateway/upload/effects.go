@@ -32,14 +32,16 @@ func (e *effects) addRecord(p plan, signed *blob.Record) {
 	}
 }
 
-// isRepeatedBy reports whether p, which was made from tally, could apply the operation a second time.
-func (e *effects) isRepeatedBy(p plan, tally *wire.Tally) bool {
+// isRepeatedBy reports whether p, which was made from tally, could apply the operation a second time. reservation,
+// which may be nil, is that of the tally's lookup.
+func (e *effects) isRepeatedBy(p plan, tally *wire.Tally, reservation *blob.Record) bool {
 	if e.stateChange == nil || e.stateChange.Reference != p.record.Reference {
 		return false
 	}
 	sentRank := e.stateChange.GetRank()
 	if p.record.Reference == blob.AllReferences {
-		return p.current == nil // The votes do not show the records of the single references.
+		// Only the votes on its reservation show the records of the single references.
+		return p.current == nil && !p.needsReservation(reservation) && !hasNoReferenceAbove(tally, sentRank)
 	}
 	if tally.Record == nil || tally.Record.GetRank() <= sentRank || e.isPublicationOfExtendedRecord(tally.Record) {
 		return false
@@ -53,4 +55,15 @@ func (e *effects) isRepeatedBy(p plan, tally *wire.Tally) bool {
 func (e *effects) isPublicationOfExtendedRecord(higher *blob.Record) bool {
 	return e.extendedRecord != nil && higher.GetRank() == e.stateChange.GetRank().RaiseToKind(blob.KindPublic) &&
 		higher.ExpiresAt == e.extendedRecord.ExpiresAt && higher.ExpiresAt != e.stateChange.ExpiresAt
+}
+
+// hasNoReferenceAbove reports whether a quorum has no record above rank other than tombstones and reservations.
+func hasNoReferenceAbove(tally *wire.Tally, rank blob.Rank) bool {
+	shardCount := 0
+	for _, ballot := range tally.Ballots {
+		if ballot.ReferenceBound != 0 && ballot.ReferenceBound <= rank+1 {
+			shardCount += ballot.Authoritative.Count()
+		}
+	}
+	return shardCount >= tally.Committee.Params.GetQuorum()
 }

@@ -110,8 +110,8 @@ func (u *Uploader) newResolution(intent blob.Record, onResolved func(time.Durati
 	// The tombstone changes no answer, and an undecided record may be a certified one.
 	deletion.isReadOnly, deletion.isIndependentOf, deletion.initialMinRank = true, nil, intent.GetRank()+1
 	isLive := func(tally *wire.Tally) bool {
-		// As in invariant I4, one wrong clock must not delete a saved blob.
-		return tally.Record != nil && (tally.Record.IsLive(tally.GetNodeTime()) || tally.Record.IsLive(u.config.Now())) &&
+		// As in invariant I4, an expiry deletes a blob only if the controller's clock is past it too.
+		return tally.Record != nil && (tally.Record.IsLive(tally.GetNodeTime()) || tally.Record.IsLive(u.config.Agent.GetControllerTime())) &&
 			tally.Abandoned.Count() < tally.Committee.Params.GetQuorum()
 	}
 	var quorumTime time.Time

@@ -1,0 +1,21 @@
+package membership
+
+import "time"
+
+// controllerClock is a HeartbeatReply.Clock, and its arrival by the monotonic clock.
+type controllerClock struct{ controllerTime, arrivalTime time.Time }
+
+func (a *Agent) recordControllerClock(clock int64) {
+	if clock != 0 {
+		a.controllerClock.Store(&controllerClock{time.UnixMilli(clock), time.Now()})
+	}
+}
+
+// GetControllerTime returns a lower bound of the leader's wall clock, which does not depend on the local one. Until a poll has
+// reported that clock, it is the start of the epoch. It requires a committee.
+func (a *Agent) GetControllerTime() time.Time {
+	if clock := a.controllerClock.Load(); clock != nil {
+		return clock.controllerTime.Add(time.Since(clock.arrivalTime))
+	}
+	return a.GetCommittee().StartTime
+}
