@@ -21,7 +21,9 @@ func (s script) revealLateTombstone(kind history.Kind) *blobHistory {
 	tombstone := s.listSentRecords(b)[1]
 	s.waitForEras(int(tombstone.GetRank().GetEra() + blob.RetainedEraCount - s.getLatestCommittee().Era))
 	s.advanceTime(time.Until(s.getStatus().NextEraTime) - 3*time.Second)
-	s.refuseMessages(func(m message) bool { return m.isFrom("CD") && m.method == wire.MethodListRecords || m.isTo("C") && m.isFrom("g0g1") })
+	s.refuseMessages(func(m message) bool {
+		return m.isFrom("CD") && m.method == wire.MethodListRecords || m.isTo("C") && m.isFrom("g0g1")
+	})
 	s.getNode('C').isEraUnawaited.Store(true)
 	s.getNode('D').isEraUnawaited.Store(true)
 	s.sendCommit('A', tombstone)
