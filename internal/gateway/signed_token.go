@@ -128,25 +128,30 @@ func (c *caller) getAudience(id blob.ID) blob.Audience {
 }
 
 // decideRead returns the decision on a read of id by the caller of w, and the start of its check. It fetches no content.
-func (g *Gateway) decideRead(ctx context.Context, w *responseWriter, id blob.ID) (result liveness.Result, checkTime time.Time, err error) {
+// minCheckTime is as in fetch.ReadRequest.
+func (g *Gateway) decideRead(
+	ctx context.Context, w *responseWriter, id blob.ID, minCheckTime time.Time,
+) (result liveness.Result, checkTime time.Time, err error) {
 	c := g.config.GetCommittee()
 	if c == nil {
 		return result, checkTime, errNoCommittee
 	}
 	request := newReadRequest(w, id, c.Params)
-	request.ArrivalTime, request.GetRanges = time.Now(), func(int64) []fetch.Range { return nil }
+	request.ArrivalTime, request.MinCheckTime = time.Now(), minCheckTime
+	request.GetRanges = func(int64) []fetch.Range { return nil }
 	reader := g.fetcher.NewReader(ctx, request)
 	defer reader.Close()
 	result, err = reader.Open()
 	return result, reader.GetCheckTime(), err
 }
 
-// checkStoredBlob applies the limits of a signed token to a reference that is added without content.
+// checkStoredBlob applies the limits of a signed token to a reference that is added without content. The uploader accepts
+// any reference of the owner, so a cached result would let the token revive a blob that has since left its scope.
 func (g *Gateway) checkStoredBlob(w *responseWriter, r *http.Request, id blob.ID) error {
 	if w.caller.signed == nil {
 		return nil
 	}
-	result, _, err := g.decideRead(r.Context(), w, id)
+	result, _, err := g.decideRead(r.Context(), w, id, time.Now())
 	if maxSize := w.caller.getMaxSize(); err == nil && result.Record.Size > maxSize {
 		return &http.MaxBytesError{Limit: maxSize}
 	}

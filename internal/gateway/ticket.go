@@ -63,7 +63,7 @@ func (g *Gateway) serveTicket(ctx context.Context, call *rpc.Call) error {
 		return cmp.Or(err, error(errUnauthorized))
 	}
 	var reply wire.TicketReply
-	if result, checkTime, err := g.decideRead(ctx, w, request.ID); err == nil {
+	if result, checkTime, err := g.decideRead(ctx, w, request.ID, time.Time{}); err == nil {
 		reply.Ticket = append(binary.BigEndian.AppendUint32(nil, keyID), ed25519.Sign(g.config.WriterKey, getTicketMessage(request.ID, request.Token))...)
 		reply.SiteReference = wire.ReadDecision{ExpiresAt: result.ExpiresAt, Age: wait.GetAge(checkTime)}
 	} else if !errors.Is(err, liveness.ErrNotFound) {

@@ -43,7 +43,7 @@ func (s *Fetcher) ServeEdgeRead(
 	r.isForPeer, r.isForEdge, r.mayStream, r.isStreamed = true, true, request.MayShrink, call.Class == rpc.ClassStream
 	r.timeout = min(max(request.Timeout, minFetchTime), StreamTimeout)
 	if request.MaxAge > 0 {
-		r.minCheckTime = arrivalTime.Add(-request.MaxAge)
+		r.request.MinCheckTime = arrivalTime.Add(-request.MaxAge)
 	}
 	run, isStarted := stripeRun{request.FirstStripe, request.StripeCount}, request.IsStarted || r.isStreamed
 	if err := r.checkFillRun(run, 0); err != nil {

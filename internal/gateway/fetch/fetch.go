@@ -104,11 +104,11 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 		// A fill's timeout allows for a retry that joins it. A deferral or a hedge must still end in time for its first read.
 		f.request.Deadline = now.Add(min(FirstByteTimeout, f.request.Deadline.Sub(now)))
 	}
-	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForPeer || r.request.IsRouted, r.minCheckTime, &f.nodeWait
+	f.request.IsRouted, f.request.ChangeTime, f.request.NodeWait = r.isForPeer || r.request.IsRouted, r.request.MinCheckTime, &f.nodeWait
 	f.request.fetchID, f.request.delegation = s.fetchCount.Add(1), delegated
 	f.request.Requester, f.request.Client, f.request.IsStarted = r.request.Requester, f.client, isStarted
 	if changeTime := s.getChangeTime(r.request.ID).Load(); changeTime != 0 {
-		f.request.ChangeTime = wait.GetLaterTime(r.minCheckTime, s.creationTime.Add(time.Duration(changeTime)))
+		f.request.ChangeTime = wait.GetLaterTime(r.request.MinCheckTime, s.creationTime.Add(time.Duration(changeTime)))
 	}
 	if run.count > 0 {
 		f.request.Record, f.request.MayShrink = r.record, r.mayStream && r.record == nil

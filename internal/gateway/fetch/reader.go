@@ -49,6 +49,8 @@ type ReadRequest struct {
 	Requester   Requester
 	Client      netip.Addr
 	ArrivalTime time.Time
+	// MinCheckTime is zero, or the earliest start of a check whose result the read accepts.
+	MinCheckTime time.Time
 	// Expected is empty, or the content of the response if the blob is large enough. It is requested with the record.
 	Expected Range
 	// GetRanges returns the content of the response for a blob of the given size.
@@ -97,8 +99,6 @@ type Reader struct {
 	// recalledFetchID is as in the read's wire.FillRequest.
 	recalledFetchID uint64
 
-	// minCheckTime is zero, or the earliest start of a check whose result an edge accepts.
-	minCheckTime time.Time
 	// onLeftWindow, unless nil, is called for the first awaited fetch that leaves the admission window, and then cleared.
 	onLeftWindow func(*fetch)
 
@@ -264,7 +264,7 @@ func (r *Reader) findResult() (result *cache.Result, isValid bool) {
 	for _, audience := range slices.Compact([]blob.Audience{{}, own, own.WidenScope()}) {
 		if found := s.cache.GetResult(r.request.ID, audience); found != nil && (!found.IsPrivate || audience == own || found.HasLeaseFor(own)) {
 			result = found
-			if age := s.getAge(result); s.isValidAtAge(result, age) && !result.CheckTime.Before(r.minCheckTime) {
+			if age := s.getAge(result); s.isValidAtAge(result, age) && !result.CheckTime.Before(r.request.MinCheckTime) {
 				if s.needsRevalidation(result, age) {
 					r.startRevalidation()
 				}

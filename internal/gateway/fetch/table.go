@@ -136,7 +136,7 @@ func (r *Reader) findFetch(run stripeRun) *fetch {
 		case run.count > 0 && (run.first < f.run.first || run.first >= r.getJoinEnd(f)):
 		case f.request.Audience != r.request.Audience: // It could not decide for this audience.
 		case r.fetcher.hasChangedSince(r.request.ID, f.creationTime):
-		case !r.minCheckTime.IsZero() && (f.attempt != nil || f.creationTime.Before(r.minCheckTime)):
+		case !r.request.MinCheckTime.IsZero() && (f.attempt != nil || f.creationTime.Before(r.request.MinCheckTime)):
 		case !r.mayWaitFor(f):
 		case f.request.Class == rpc.ClassStream && !r.isPaced() && f.client != r.request.Client: // It waits behind all reads.
 		case f.request.Class == rpc.ClassStream && r.isPaced() && !f.ticket.IsStream: // It waits behind all streams too.
