@@ -17,6 +17,9 @@ import (
 // progressTimeout ends a fetch that has received nothing new for this long.
 const progressTimeout = 10 * time.Second
 
+// minVoteTimeout is the least time that a lookup for a scope gets before it is overdue.
+const minVoteTimeout = 5 * time.Millisecond
+
 // When every holder has failed, a fetch asks them again after each delay of retryBackoff, up to its MaxDelay.
 var retryBackoff = wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: 800 * time.Millisecond}
 
@@ -34,6 +37,7 @@ type fetch struct {
 	beginTime    time.Time
 	progressTime time.Time
 	wakeTime     time.Time // when the loop must run again without an event
+	voteDeadline time.Time // when the running lookup is overdue
 
 	placement *placement
 	layout    blob.Layout // Size is valid if hasLayout
@@ -165,7 +169,7 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 	if f.check.NeedsLookup(isExhausted, slices.ContainsFunc(f.requests, (*request).isOverdue)) {
 		f.startLookup()
 	}
-	if !f.hasLayout && !f.isVoting && (f.check.IsLookupRunning() && !f.check.HasWiderClaim() || f.check.IsDenied()) {
+	if !f.hasLayout && !f.isVoting && (f.check.IsDenied() || f.isWaitingForVotes()) {
 		f.isVoting = true
 		f.sink.OnLookup()
 	}
@@ -178,6 +182,12 @@ func (f *fetch) advanceState() (isDone bool, err error) {
 		return false, f.scheduleRetry()
 	}
 	return false, nil
+}
+
+// isWaitingForVotes reports whether a lookup runs that may not decide. One that only narrows the claims to a scope normally
+// allows the read while the slivers arrive, so it counts once it is overdue.
+func (f *fetch) isWaitingForVotes() bool {
+	return f.check.IsLookupRunning() && (!f.check.HasWiderClaim() || f.checkDeadline(f.voteDeadline))
 }
 
 // checkDeadline reports whether deadline has passed, and otherwise runs the loop again when it does.

@@ -61,6 +61,7 @@ func (f *fetch) markAsked(target *node) {
 func (f *fetch) startLookup() {
 	config, lookup := f.downloader.config, f.check.StartLookup(f.downloader.config.Agent)
 	f.downloader.metrics.lookups.Inc()
+	f.voteDeadline = f.now.Add(max(minVoteTimeout, 2*f.now.Sub(f.beginTime))) // The statuses have taken at least one round trip.
 	f.startTask(func() func() error {
 		apply := lookup(f.ctx, config.Client, config.Now)
 		return func() error {
