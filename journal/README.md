@@ -115,6 +115,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Pacing and slow sources (model-tested)](reviews/background-pacing.md)
 - [Review of the changed tests](reviews/changed-tests-review.md)
 - [Review of cheap fills, shared delays and tickets](reviews/cheap-fills.md)
+- [Test of the audiences' scopes (model-tested)](reviews/audience-scopes.md)
 - [Commit hashes in this journal](reviews/commit-hashes.md)
 - [Leads in the control plane that got no bug number](reviews/control-leads.md)
 - [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
