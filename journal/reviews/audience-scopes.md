@@ -12,7 +12,7 @@ No forbidden read got 200, no saved blob got 404, and no private one was marked 
 
 - [Bug 7450](../bugs/bug-7450-signed-token-revives-deleted-content.md) and [bug 7451](../bugs/bug-7451-undecided-scope-holds-admission-window.md), both fixed.
 - **Open.** A token without `blob` gets 503 for content with a plain reference that about 60,000 references of S3 outlive (`retest-reads-many-references`).
-  `FindScopedRecord` loads each of them. d74b435e failed from about 6,000 on. A fix needs the scope in the expiry index, which changes the disk format.
+  That lasts while more are added. Afterwards, the first read failed and its retry succeeded. `FindScopedRecord` loads each of them. d74b435e failed from about 6,000 on. A fix needs the scope in the expiry index, which changes the disk format.
 
 ## Edited tests
 
