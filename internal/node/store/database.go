@@ -69,7 +69,7 @@ func (d *database) updateCompactionPause() {
 // openDatabase opens the database at path, read-only if the disk refuses writes. See retryFS for runAttempt.
 func openDatabase(
 	fs vfs.FS, path string, logger *slog.Logger, onCorruption func(error), runAttempt func(func() error) error,
-) (*database, error) {
+) (_ *database, err error) {
 	var opened atomic.Bool
 	var writableFS *retryFS
 	writableFS = newRetryFS(fs, func(err error) {
@@ -79,7 +79,12 @@ func openDatabase(
 		}
 	})
 	writableFS.runAttempt = runAttempt
-	if err := writableFS.files.addDirectory(fs, path); err != nil {
+	defer func() {
+		if err != nil {
+			writableFS.retained.closeFiles()
+		}
+	}()
+	if err := writableFS.retained.addDirectory(fs, path); err != nil {
 		return nil, err
 	}
 	scheduler := newCompactionScheduler(writableFS.abandoned)

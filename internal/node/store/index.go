@@ -333,5 +333,6 @@ func (x *index) close() error {
 	close(x.closing)
 	<-x.closed
 	x.db.backgroundCalls.Wait()
-	return x.db.Close()
+	defer x.db.fs.retained.closeFiles()
+	return errors.Join(x.db.Close(), x.db.restoreRemovedFiles())
 }

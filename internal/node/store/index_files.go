@@ -19,7 +19,7 @@ const manifestFilePrefix = "MANIFEST-"
 
 var errManifestUnlinked = fmt.Errorf("%w: another program has removed or replaced the manifest of the index", ErrReopen)
 
-// trackedFiles has the files that Pebble has created and not removed. It would not notice that another program has
+// trackedFiles has the logs and the manifest that Pebble has created and not removed. It would not notice that another program has
 // unlinked one, since its descriptors stay valid, and later commits would be lost with the index.
 type trackedFiles struct {
 	mutex sync.Mutex
@@ -27,32 +27,11 @@ type trackedFiles struct {
 	infos map[string]fs.FileInfo
 	// checkedLogs has the logs that were linked at a check after their latest write.
 	checkedLogs map[string]bool
-	// immutablePaths has the tables and markers.
-	immutablePaths map[string]bool
 }
 
 func isManifest(name string) bool { return strings.HasPrefix(path.Base(name), manifestFilePrefix) }
-func isTable(name string) bool    { return path.Ext(name) == ".sst" }
-func isMarker(name string) bool   { return strings.HasPrefix(path.Base(name), markerFilePrefix) }
-
-// addDirectory adds the tables and markers that exist before Pebble opens.
-func (t *trackedFiles) addDirectory(fileSystem vfs.FS, directory string) error {
-	names, err := fileSystem.List(directory)
-	for _, name := range names {
-		if isTable(name) || isMarker(name) {
-			t.immutablePaths[fileSystem.PathJoin(directory, name)] = true
-		}
-	}
-	return err
-}
 
 func (t *trackedFiles) addFile(name string, file vfs.File) error {
-	if isTable(name) || isMarker(name) {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.immutablePaths[name] = true
-		return nil
-	}
 	if path.Ext(name) != ".log" && !isManifest(name) {
 		return nil
 	}
@@ -67,29 +46,11 @@ func (t *trackedFiles) addFile(name string, file vfs.File) error {
 	return nil
 }
 
-func (t *trackedFiles) getImmutablePaths() map[string]bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return maps.Clone(t.immutablePaths)
-}
-
-// checkImmutableFiles returns ErrReopen if another program has removed a table or a marker.
-func (t *trackedFiles) checkImmutableFiles(fileSystem vfs.FS) error {
-	for name := range t.getImmutablePaths() {
-		// Pebble may have removed it meanwhile.
-		if _, err := fileSystem.Stat(name); errors.Is(err, fs.ErrNotExist) && t.getImmutablePaths()[name] {
-			return fmt.Errorf("%w: another program has removed %s", ErrReopen, name)
-		}
-	}
-	return nil
-}
-
 func (t *trackedFiles) forgetFile(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.infos, name)
 	delete(t.checkedLogs, name)
-	delete(t.immutablePaths, name)
 }
 
 // markLogWritten makes the next check include the log.
@@ -125,6 +86,20 @@ func (t *trackedFiles) isTracked(name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.infos[name] != nil
+}
+
+// isManifestLinked reports whether the path of the latest manifest still names it.
+func (t *trackedFiles) isManifestLinked(fileSystem vfs.FS) bool {
+	t.mutex.Lock()
+	infos := maps.Clone(t.infos)
+	t.mutex.Unlock()
+	for name, created := range infos {
+		if isManifest(name) {
+			current, err := fileSystem.Stat(name)
+			return err == nil && !disk.IsOtherFile(created, current)
+		}
+	}
+	return false
 }
 
 // listUnlinkedFiles returns the paths of startCheck that name no file or another file.

@@ -28,6 +28,9 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "erased bytes", erasedBytesSaveInterval, erasedBytesSaveInterval, s.collector.saveErasedBytes)
 	})
+	tasks.Go(func() {
+		s.repeatTask(ctx, "index files", maintenanceInterval, maintenanceInterval, s.restoreIndexFiles)
+	})
 	tasks.Go(func() { s.repeatTask(ctx, "counters", 0, counterStepInterval, s.stepCounters) })
 	tasks.Go(func() { s.repeatTask(ctx, "reserve", maintenanceInterval, maintenanceInterval, s.refillReserveFiles) })
 	tasks.Go(func() { s.repeatTask(ctx, "probe", probeInterval, probeInterval, s.CheckDisk) })
@@ -79,10 +82,6 @@ func (s *Store) maintainDisk(context.Context) error {
 		return nil
 	}
 	if err := s.index.db.fs.getFailure(); errors.Is(err, ErrReopen) {
-		s.fail(err)
-		return nil
-	}
-	if err := s.index.db.fs.files.checkImmutableFiles(s.config.FS); err != nil {
 		s.fail(err)
 		return nil
 	}

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -33,25 +36,35 @@ func TestRecordSyncedAfterTheRemovalOfATableOrMarkerSurvivesARestart(t *testing.
 	}
 }
 
-func TestRemovedTableOrMarkerRequiresReopen(t *testing.T) {
+func TestRemovedTablesAndMarkersAreRestored(t *testing.T) {
 	for _, substring := range []string{".sst", "marker.manifest", "marker.format-version"} {
-		for _, isOlderThanOpen := range []bool{true, false} {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.syncNewRecord(blob.ID{}))
-				require.NoError(t, f.index.db.Flush())
-				if isOlderThanOpen {
-					f.stopStore()
+		for _, nextEvent := range []string{"maintenance", "close"} {
+			t.Run(substring+"/"+nextEvent, func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					// One table is older than Open, and one is newer.
+					for index := range byte(2) {
+						f.stopStore()
+						f.startStore()
+						require.NoError(t, f.syncNewRecord(blob.ID{0, index}))
+						require.NoError(t, f.index.db.Flush())
+					}
+					advanceTime(maintenanceInterval / 2)
+					f.removeIndexFiles(substring)
+					if nextEvent == "close" {
+						f.stopStore()
+					} else {
+						require.Zero(t, f.runWithReopens(maintenanceInterval))
+					}
+					f.crashStore()
 					f.startStore()
-				}
-				f.removeIndexFiles(substring)
-				advanceTime(maintenanceInterval)
-				require.ErrorIs(t, f.Sync(), ErrReopen, substring)
+					require.Equal(t, 2, f.GetRecordCount(0))
+				})
 			})
 		}
 	}
 }
 
-func TestCompactedTablesRequireNoReopen(t *testing.T) {
+func TestCompactedTablesAreNotRestored(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for generation := range uint32(3) {
 			_, err := f.MergeRecords(newTestRecord(blob.ID{}, 2*generation, blob.NoExpiry))
@@ -62,5 +75,20 @@ func TestCompactedTablesRequireNoReopen(t *testing.T) {
 		require.NoError(t, f.index.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 		require.Zero(t, f.runWithReopens(time.Minute))
 		require.Len(t, f.listFiles("/data/index", ".sst"), 1)
+	})
+}
+
+func TestTableThatCannotBeRestoredRequiresReopen(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.fillIndex()
+		f.setInjector(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, ".sst") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		f.removeIndexFiles(".sst")
+		advanceTime(maintenanceInterval)
+		require.ErrorIs(t, f.Sync(), ErrReopen)
 	})
 }

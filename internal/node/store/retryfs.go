@@ -31,6 +31,7 @@ type retryFS struct {
 	abandon   func()
 	pacer     tablePacer
 	files     trackedFiles
+	retained  retainedFiles
 	// runAttempt makes one attempt of an operation, and may free space for it.
 	runAttempt func(operation func() error) error
 
@@ -44,7 +45,7 @@ type retryFS struct {
 func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
 	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
 	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
-	r.runAttempt, r.files.infos, r.files.immutablePaths = runOnce, map[string]fs.FileInfo{}, map[string]bool{}
+	r.runAttempt, r.files.infos, r.retained.files = runOnce, map[string]fs.FileInfo{}, map[string]vfs.File{}
 	r.files.checkedLogs = map[string]bool{}
 	return r
 }
@@ -161,6 +162,7 @@ func (r *retryFS) Rename(oldName, newName string) error {
 
 func (r *retryFS) Remove(name string) error {
 	r.files.forgetFile(name)
+	r.retained.forgetFile(name)
 	r.retryOperation(func() error {
 		if err := r.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -262,5 +264,6 @@ func (f *retryFile) Preallocate(int64, int64) error { return nil }
 func (f *retryFile) Close() error {
 	f.fs.retryOperation(f.writeChunks)
 	_ = f.File.Close()
+	f.fs.retained.addFile(f.fs.FS, f.name)
 	return nil
 }
