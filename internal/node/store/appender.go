@@ -383,7 +383,9 @@ func (b *PairBatch) indexPair(entry Entry, appended *appendedPair) (_ Entry, isI
 		return b.store.withNewPair(entry, pair, appended.maxUpdateTime), true
 	}
 	current, found := entry.GetPair(pair.Shard)
-	isIndexed = found && current.location == pair.location
+	if isIndexed = found && current.location == pair.location; isIndexed {
+		b.store.markObsolete(identifiedPair{entry.ID, current})
+	}
 	current.location, current.IsLean = destination, pair.IsLean
 	return entry.withPair(current), isIndexed
 }

@@ -19,7 +19,11 @@ func (s *Store) DeletePairs(ids []blob.ID, isDeleted func(int, *blob.Record, Pai
 			}
 		}
 		entry.Pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
-			return isDeleted(index, entry.Record, pair)
+			isSelected := isDeleted(index, entry.Record, pair)
+			if isSelected {
+				s.markObsolete(identifiedPair{entry.ID, pair})
+			}
+			return isSelected
 		})
 		return len(entry.Pairs) < len(pairs), nil
 	})

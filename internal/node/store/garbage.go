@@ -87,9 +87,11 @@ type garbageBatch struct {
 	extents            []extent
 	relocationSequence uint64
 	claimedEnd         int64
+	// obsoletePairCount is the length of the prefix of target.obsoletePairs that extents include.
+	obsoletePairCount int
 }
 
-// mayHoldUnindexedPairs reports whether nothing may be erased in s: because it is unlisted, or because the index that
+// mayHoldUnindexedPairs reports whether the garbage of s may not be erased: because it is unlisted, or because the index that
 // describes its other bytes may still return. The caller holds segmentSet.mutex.
 func (s *segment) mayHoldUnindexedPairs(hasLostIndex bool) bool {
 	return s.isUnlisted || s.needsSweep && hasLostIndex
@@ -100,7 +102,7 @@ func (set *segmentSet) sealEmptySegments(hasLostIndex bool) (empty []garbageBatc
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	for _, candidate := range set.segments {
-		if candidate.liveBytes == 0 && candidate.writerCount == 0 {
+		if candidate.liveBytes == 0 && candidate.writerCount == 0 && (!candidate.isUnlisted || len(candidate.obsoletePairs) == 0) {
 			if set.deactivateSegment(candidate); candidate.isUnlisted || !candidate.mayHoldUnindexedPairs(hasLostIndex) {
 				empty = append(empty, garbageBatch{target: candidate, relocationSequence: candidate.relocationSequence})
 			}
@@ -123,7 +125,9 @@ func (set *segmentSet) takeDueGarbage(isUrgent, hasLostIndex bool, isKept func(n
 			(candidate.liveBytes+int64(candidate.writerCount) > 0 || isKept(candidate.number)) {
 			candidate.isErasing = true
 			candidate.referenceCount++
-			due = append(due, garbageBatch{candidate, set.takeWrittenGarbage(candidate), candidate.relocationSequence, candidate.claimedEnd})
+			due = append(due, garbageBatch{
+				candidate, set.takeWrittenGarbage(candidate), candidate.relocationSequence, candidate.claimedEnd, len(candidate.obsoletePairs),
+			})
 		}
 	}
 	return due

@@ -39,7 +39,7 @@ type garbageCollector struct {
 func (g *garbageCollector) collectGarbage(ctx context.Context) error {
 	g.checkErasedSegments(ctx)
 	return errors.Join(
-		g.retryUnreadablePairs(ctx), g.removeEmptySegments(ctx), g.setUnknownFilesAside(ctx),
+		g.retryUnreadablePairs(ctx), g.eraseObsoletePairs(ctx), g.removeEmptySegments(ctx), g.setUnknownFilesAside(ctx),
 		g.sweepSegments(ctx), g.compactSegments(ctx), g.eraseGarbage(ctx),
 	)
 }
@@ -153,6 +153,7 @@ func (g *garbageCollector) eraseExtents(ctx context.Context, next *garbageBatch,
 		return nil, err
 	}
 	next.extents = nil
+	g.store.segments.dropObsoletePairs(next.target, next.obsoletePairCount)
 	return file.Stat()
 }
 

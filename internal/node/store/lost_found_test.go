@@ -148,7 +148,13 @@ func TestTruncatedSegmentKeepsItsPairsAndIsSetAside(t *testing.T) {
 				require.NoError(t, f.DeletePair(blobs[0].id, 0))
 				advanceTime(time.Minute)
 				f.requireReadableBlobs(blobs[1:2])
-				f.requireImportableBlobs(blobs)
+				// The store has never missed blobs[2] if the file returned before a read of it.
+				firstDropped := 2
+				if isOpen && restoreDelay == 0 {
+					firstDropped = 3
+				}
+				f.requireReadableBlobs(blobs[2:firstDropped])
+				f.requireImportableBlobs(blobs[firstDropped:])
 				require.NotContains(t, f.listFiles("/data/segments", ""), f.segments.getPath(1))
 			})
 		}
@@ -183,7 +189,13 @@ func TestCopyOverASegmentIsSetAsideWheneverItStalls(t *testing.T) {
 					f.stopStore()
 					f.startStore()
 					advanceTime(time.Minute)
-					f.requireImportableBlobs(blobs)
+					// The store has copied the pairs that were complete, and erased them unless it had salvaged them.
+					copiedCount := len(blobs) * copiedPermille / 1000
+					if scenario == "while the index is rebuilt" {
+						copiedCount = 0
+					}
+					f.requireReadableBlobs(blobs[:copiedCount])
+					f.requireImportableBlobs(blobs[copiedCount:])
 				})
 			})
 		}
@@ -320,7 +332,8 @@ func TestOwnSegmentsAreNeverSetAsideAfterAPowerLoss(t *testing.T) {
 func TestTruncatedSegmentSurvivesAPowerLossAtEveryWrite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		blobs := f.storeLiveBlobs(4)
-		truncated := f.readFirstSegment()[:f.getIndexedExtent(blobs[2]).getEnd()-1]
+		cutPair := f.getIndexedExtent(blobs[2])
+		truncated := f.readFirstSegment()[:cutPair.getEnd()-1]
 		f.stopStore()
 		require.NoError(t, durable.WriteFile(f.disk, f.segments.getPath(1), truncated))
 		f.runAfterEveryPowerLoss(func() {
@@ -329,7 +342,9 @@ func TestTruncatedSegmentSurvivesAPowerLossAtEveryWrite(t *testing.T) {
 			require.Len(t, f.readLostFoundFiles(), 1)
 		}, func() {
 			f.requireReadableBlobs(blobs[:2])
-			require.Contains(t, f.readLostFoundFiles(), truncated)
+			require.True(t, slices.ContainsFunc(f.readLostFoundFiles(), func(content []byte) bool {
+				return len(content) == len(truncated) && bytes.HasSuffix(content, truncated[cutPair.offset:])
+			}))
 		})
 	})
 }

@@ -118,6 +118,8 @@ type garbageState struct {
 	garbage    []extent
 	needsSweep bool
 	isErasing  bool
+	// obsoletePairs is the garbage that may be erased also if the segment leaves the list.
+	obsoletePairs []obsoletePair
 	// erasureTime is the file's modification time after the latest erasure, in Unix seconds, or 0.
 	erasureTime int64
 	// version is that of the latest erasure or checkModification.
@@ -148,7 +150,9 @@ type segmentSet struct {
 	backgroundSegments map[*segment]bool
 	// preservedExtents is those that the next freeExtent does not make garbage.
 	preservedExtents map[location]bool
-	nextNumber       uint64
+	// obsoleteExtents is those that the next freeExtent adds to obsoletePairs.
+	obsoleteExtents map[location]obsoletePair
+	nextNumber      uint64
 	// The sums of the segments' size less holeBytes, of their liveBytes, and of the lengths of their garbage.
 	totalBytes, liveBytes int64
 	garbageCount          int
@@ -161,6 +165,7 @@ func openSegmentSet(fileSystem vfs.FS, directory string, maxIdleFiles int) (*seg
 		fs: fileSystem, directory: directory, maxIdleFiles: maxIdleFiles, nextNumber: 1,
 		segments: map[uint64]*segment{}, active: map[segmentGroup][]*segment{},
 		backgroundSegments: map[*segment]bool{}, statErrors: map[uint64]error{}, preservedExtents: map[location]bool{},
+		obsoleteExtents: map[location]obsoletePair{},
 	}
 	names, err := fileSystem.List(directory)
 	if err != nil {
@@ -326,7 +331,11 @@ func (set *segmentSet) freeExtent(position location, length int64, relocationSeq
 		if !set.preservedExtents[position] {
 			set.addGarbage(target, extent{position.offset, length})
 		}
+		if obsolete, isObsolete := set.obsoleteExtents[position]; isObsolete && set.garbageCount < maxGarbageExtents {
+			target.obsoletePairs = append(target.obsoletePairs, obsolete)
+		}
 	}
+	delete(set.obsoleteExtents, position)
 	delete(set.preservedExtents, position)
 }
 

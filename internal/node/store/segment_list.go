@@ -11,7 +11,7 @@ import (
 
 // The index lists the segments that the store has created. A number is durably listed before its file exists, and until
 // the file's removal is durable. Whatever the index does not refer to in a listed segment is garbage. In any other file,
-// the store erases nothing (invariant I10).
+// the store erases only the pairs that it has deleted or copied, after identifying each (obsolete_pairs.go, invariant I10).
 const (
 	// segmentListPrefix is followed by a segment's number. The value is that number and segment.erasureTime.
 	segmentListPrefix = 'd'
