@@ -9,3 +9,4 @@
 - **Cost.** One descriptor per table. A table that is restored passes through memory.
 - **Open.** The removal of the manifest still destroys the index. Pebble appends to it, so a fix would have to move its descriptor to a copy between two writes, and tell a removed file from a replaced directory. That was not tried.
   No node can prevent a removal while it is stopped, or within 2 s of a crash.
+  The expected failure is `TestRecordsSurviveTheRemovalOfTheManifest`.

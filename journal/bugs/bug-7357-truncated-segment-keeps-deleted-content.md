@@ -12,3 +12,4 @@
 - **Cost.** 24 bytes for each pair that awaits its erasure.
 - **Open.** The file keeps the start of the pair that was cut, whatever a copy adds later, and the pairs that awaited their erasure at a restart. `gimbal status` reports it until the operator deletes it.
   Erasing those by the node's records was rejected without a trial: after a loss, a tombstone of one reference does not show that the blob has no other, and the file may have its last pair.
+  The expected failure is `TestTruncatedPairLeavesLostFoundAfterItsDeletion`.
