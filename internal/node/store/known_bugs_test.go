@@ -14,8 +14,12 @@ func TestRecordsSurviveTheRemovalOfTheManifest(t *testing.T) {
 	knownbug.ExpectFailure(t, 7356)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.syncNewRecord(blob.ID{}))
-		f.removeIndexFiles(manifestFilePrefix)
+		f.stopStore()
+		f.startStore() // Open writes the log to a table.
+		f.removeIndexFiles("/" + manifestFilePrefix)
 		f.runWithReopens(time.Minute)
+		f.stopStore()
+		f.startStore()
 		require.Equal(t, 1, f.GetRecordCount(0))
 	})
 }
