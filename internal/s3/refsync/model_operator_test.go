@@ -65,7 +65,11 @@ func (m *model) runPrune() {
 	m.cluster.isImmediate = wasImmediate
 	for key, state := range m.keys {
 		if !m.isLive(state.reference, state.blobID) { // Only such a row may get another retention reference.
-			state.reference = m.findRow(key).Reference
+			row := m.findRow(key)
+			if row.IsPublic && m.isErased[state.reference] && !m.isLive(row.Grant, row.BlobID) {
+				m.isErased[row.Grant] = true // The takedown has prevented its add, and a repair publishes nothing.
+			}
+			state.reference = row.Reference
 			m.keys[key] = state
 		}
 	}
