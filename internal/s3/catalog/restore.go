@@ -63,6 +63,18 @@ func (c *Catalog) ApplyCorrections(ctx context.Context, corrections []Correction
 	})
 }
 
+// QueueRetainedReferences makes the retained reference of each of garbage due together with it. Its move would skip that after a purge.
+func (c *Catalog) QueueRetainedReferences(ctx context.Context, garbage []Reference) error {
+	return c.runTransaction(ctx, func(t *transaction) (err error) {
+		for index := 0; index < len(garbage) && err == nil; index++ {
+			err = t.runStatement(`INSERT INTO garbage SELECT $1, blob_id, owner, bucket_name, released_at FROM garbage
+				WHERE reference = $2 AND blob_id = $3 ON CONFLICT DO NOTHING`,
+				garbage[index].GetRetainedReference().Name, garbage[index].Name, &garbage[index].BlobID)
+		}
+		return err
+	})
+}
+
 // FinishRestore keeps the orphans, restarts the retention period of all other garbage, removes the multipart uploads, whose
 // parts expire by themselves, and clears IsBackup. The caller has applied the records of deleted access keys, and ended the
 // checkpoints.

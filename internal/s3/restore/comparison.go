@@ -101,7 +101,7 @@ func (c *comparison) markObject(row catalog.ObjectRow) (isRetained, isGranted bo
 }
 
 // markMoved reports whether a restore finds the live retained reference of retention, and keeps that from becoming an orphan.
-// retention is or becomes garbage, whose move queues it again.
+// retention is or becomes garbage, with which markQueued queues it.
 func (c *comparison) markMoved(retention catalog.Reference) (isMoved bool, _ error) {
 	if !c.isRestore {
 		return false, nil
@@ -124,13 +124,20 @@ func (c *comparison) markQueued(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) (err error) {
-		for index := 0; index < len(page) && err == nil; index++ {
-			if _, err = c.markMoved(page[index]); err == nil {
-				err = markReference(page[index], false)
+	err = c.Catalog.VisitGarbage(ctx, func(page []catalog.Reference) error {
+		var moved []catalog.Reference
+		for _, reference := range page {
+			isMoved, err := c.markMoved(reference)
+			if err := errors.Join(err, markReference(reference, false)); err != nil {
+				return err
+			} else if isMoved {
+				moved = append(moved, reference)
 			}
 		}
-		return err
+		if c.IsDryRun || len(moved) == 0 {
+			return nil
+		}
+		return c.Catalog.QueueRetainedReferences(ctx, moved)
 	})
 	if err != nil {
 		return err

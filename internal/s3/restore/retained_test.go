@@ -38,3 +38,18 @@ func checkRestoreOfMove(t *testing.T, isMoveFinished bool) {
 		f.requireObject("deleted", "deleted", false)
 	})
 }
+
+// Bug 7014.
+func TestPurgeAfterARestoreDeletesARetainedReferenceWhoseMoveHasNotRun(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		retention, _ := f.putObject("key", "content", false)
+		delete(f.cluster.live, retention)
+		f.cluster.live[retention.GetRetainedReference()] = client.Private
+		_, err := FinishRestore(f.Context(), f.getConfig(false), false)
+		require.NoError(f, err)
+		_, err = f.catalog.PurgeGarbage(f.Context(), f.bucket.Name)
+		require.NoError(f, err)
+		f.collectGarbage(time.Now())
+		f.requireObject("key", "content", false)
+	})
+}
