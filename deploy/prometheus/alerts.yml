@@ -1,5 +1,5 @@
 # Alerts for one Gimbal cluster. docs/runbooks.md has a section for each.
-# Scrape every controller, gateway and edge. Only the leading controller exports the cluster's state,
+# Scrape every controller, gateway, edge and S3 server. Only the leading controller exports the cluster's state,
 # so max() keeps an alert continuous when the leader changes. GimbalNoLeader covers the time without one.
 groups:
   - name: gimbal-data
@@ -119,6 +119,12 @@ groups:
 
   - name: gimbal-reads
     rules:
+      - alert: GimbalHTTPSCertificateExpiring
+        expr: gimbal_gateway_https_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The HTTPS certificate of {{ $labels.instance }} expires within 14 days.
+          runbook: docs/runbooks.md#gimbalhttpscertificateexpiring
       - alert: GimbalGatewayDown
         expr: max(gimbal_controller_gateways{state="down"}) > 0
         for: 5m
@@ -180,3 +186,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot back its catalog up into the cluster."
           runbook: docs/runbooks.md#gimbals3backupfailing
+      - alert: GimbalS3Down
+        expr: up == 0 and on (job, instance) last_over_time(gimbal_s3_outbox_entries[7d])
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The S3 server {{ $labels.instance }} does not answer."
+          runbook: docs/runbooks.md#gimbals3down

@@ -137,3 +137,18 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{instance="lasting"}', value: 1}
+
+  - name: an expiring HTTPS certificate and a stopped S3 server fire, and another stopped target does not
+    interval: 1m
+    input_series:
+      - {series: 'gimbal_controller_health{state="healthy"}', values: 1x20}
+      - {series: gimbal_gateway_https_certificate_expiry_timestamp_seconds, values: 864000x20}
+      - {series: 'gimbal_s3_outbox_entries{job="gimbal",instance="s3"}', values: 0x4 stale}
+      - {series: 'up{job="gimbal",instance="s3"}', values: 1x4 0x15}
+      - {series: 'up{job="other",instance="other"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="GimbalHTTPSCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="GimbalS3Down"}', value: 1}

@@ -122,6 +122,9 @@ func (c *Controller) serveEdgeReport(ctx context.Context, peer identity.Peer, re
 	if len(report.Version) > committee.MaxNameLength {
 		return directory, newInvalidError("the version exceeds %d bytes", committee.MaxNameLength)
 	}
+	if !isTrafficValid(&membership.Traffic{Reads: report.Reads}) {
+		return directory, newInvalidError("the read rates are out of range")
+	}
 	session := &edgeSession{report, time.Now()}
 	t.mutex.Lock()
 	allocateMap(&t.edges)

@@ -58,6 +58,13 @@ func (c *Controller) GetLiveStatus(ctx context.Context) (LiveStatus, error) {
 			}
 		}
 	}
+	for _, edge := range t.edges {
+		if time.Since(edge.seenAt) <= downTimeout {
+			for duration, rate := range edge.Reads {
+				reads[duration] += rate
+			}
+		}
+	}
 	live.ReadsPerSecond = reads[math.MaxFloat64]
 	live.ReadP50Seconds, live.ReadP99Seconds = estimateQuantile(reads, 0.5), estimateQuantile(reads, 0.99)
 	return live, nil
@@ -80,13 +87,18 @@ func estimateQuantile(buckets map[float64]float64, quantile float64) float64 {
 	return lowerBound
 }
 
-// isTrafficValid keeps one faulty node from making the sums unbounded or not a number.
+// isTrafficValid keeps one faulty node or edge from making the sums unbounded or not a number.
 func isTrafficValid(traffic *membership.Traffic) bool {
 	if traffic == nil {
 		return true
 	}
 	for class, rate := range traffic.SentBytes {
 		if isInRange := rate >= 0 && rate < math.MaxInt64; !isInRange || len(class) > committee.MaxNameLength {
+			return false
+		}
+	}
+	for duration, rate := range traffic.Reads {
+		if isInRange := rate >= 0 && rate < math.MaxInt64 && duration >= 0 && duration <= math.MaxFloat64; !isInRange {
 			return false
 		}
 	}

@@ -19,6 +19,8 @@ type EdgeReport struct {
 	// DirectoryHash lets the controller wait PollDuration for another directory.
 	DirectoryHash blob.Hash      `cbor:"3,keyasint"`
 	Prewarm       *PrewarmStatus `cbor:"75,keyasint,omitempty"`
+	// Reads is Traffic.Reads for the edge's own clients.
+	Reads map[float64]float64 `cbor:"4,keyasint,omitempty"`
 }
 
 // EdgeDirectory answers an EdgeReport.

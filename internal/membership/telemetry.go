@@ -11,7 +11,7 @@ import (
 )
 
 // nonBlobOperations are the gateway's operations that are neither reads nor writes.
-var nonBlobOperations = []string{"committee", "format", "health", "other"}
+var nonBlobOperations = []string{"committee", "format", "health", "other", "token"}
 
 const (
 	sentBytesMetric    = "gimbal_rpc_sent_bytes_total"
@@ -63,6 +63,19 @@ type trafficMeter struct {
 type trafficSample struct {
 	totals Traffic
 	time   time.Time
+}
+
+// NewReadMeter returns a function whose result is Traffic.Reads since its previous call, or nil. It is not safe for concurrent use.
+func (a *Agent) NewReadMeter() func() map[float64]float64 {
+	meter := trafficMeter{gatherer: a.config.Gatherer}
+	return func() map[float64]float64 {
+		if meter.gatherer != nil {
+			if traffic := meter.measureRates(); traffic != nil {
+				return traffic.Reads
+			}
+		}
+		return nil
+	}
 }
 
 // measureRates returns the rates since the previous call, or nil if that was not recent.

@@ -103,6 +103,10 @@ func TestStatusPageAndAlertsMatchTheMetrics(t *testing.T) {
 		require.Regexp(collect, `"read":[1-9].*"reads_per_second":[1-9]`, fetchText(collect, pageURL+"status.json"))
 	})
 
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "chain.pem"), filepath.Join(t.TempDir(), "key.pem")
+	writeServerCertificate(t, certificatePath, keyPath)
+	c.restartEdge(t, "--tls-cert", certificatePath, "--tls-key", keyPath)
+
 	// A labelled counter is exported only after its first increment.
 	for _, node := range c.Nodes {
 		killProcess(t, node)

@@ -107,7 +107,7 @@ async function advanceEpoch(): Promise<void> {
 test("shows the verdict, dated times, the notice, and the nodes in trouble first", async () => {
   expect(await page.title()).toBe("Degraded · Gimbal");
   expect(await page.locator("#warnings li").allTextContents()).toEqual(status.warnings);
-  expect(await page.textContent("#failures")).toBe("7 of 800,000 recent reads failed");
+  expect(await page.textContent("#failures")).toBe("7 of 800,000 recent reads failed at the gateways");
   expect(await page.textContent("#schedule")).toMatch(/^Rotation announced for May 6, 2030, 8:00:00.AM UTC$/);
   expect((await getNodeIDs()).slice(0, 3)).toEqual(["n700", "n800", "n0"]);
   const firstRow = await page.locator("#nodes tbody tr:first-child td").allInnerTexts();

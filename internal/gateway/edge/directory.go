@@ -20,12 +20,12 @@ var retryBackoff = wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: time.
 
 // pollDirectory reports to the leading controller and takes its list of gateways, until ctx ends.
 func (u *Upstream) pollDirectory(ctx context.Context) {
-	report := membership.EdgeReport{Version: version.GetVersion()}
+	report, measureReads := membership.EdgeReport{Version: version.GetVersion()}, u.config.Agent.NewReadMeter()
 	for retryDelay := time.Duration(0); wait.Sleep(ctx, wait.ApplyJitter(retryDelay)); {
 		if len(u.gateways.Load().members) > 0 && u.lease.Load() == nil {
 			u.WaitForFirstSync(ctx) // Otherwise the status would call a starting edge unready for a whole poll.
 		}
-		report.IsReady, report.Prewarm = u.CheckReadiness() == nil, u.config.Agent.GetPrewarmStatus()
+		report.IsReady, report.Prewarm, report.Reads = u.CheckReadiness() == nil, u.config.Agent.GetPrewarmStatus(), measureReads()
 		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 		directory, err := u.config.Controller.ExchangeEdgeReport(callCtx, report)
 		if cancel(); errors.Is(err, identity.ErrRevoked) {

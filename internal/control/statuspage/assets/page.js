@@ -93,11 +93,11 @@ function renderSummary(status) {
   const texts = {
     updated: `Updated ${formatTime(updatedAt)}`,
     health,
-    "health-detail": healthDetail,
+    "health-detail": status.health === "healthy" && status.warnings.length > 0 ? "See the warnings." : healthDetail,
     tolerance: `${status.spare_shard_count} shards`,
     "tolerance-detail": `may still fail in the worst partition, or any ${status.tolerated_node_failures} nodes`,
     reads: formatRate(status.reads_per_second),
-    failures: `${formatFailures(reads)} recent reads failed`,
+    failures: `${formatFailures(reads)} recent reads failed at the gateways`,
     epoch: status.epoch,
     started: `Started ${formatTime(status.start_time)}`,
     schedule: describeSchedule(status),
