@@ -23,7 +23,7 @@ import (
 
 const (
 	connectTimeout = 3 * time.Second
-	// attemptTimeout bounds an operator's call to one controller.
+	// attemptTimeout ends an operator's call to one controller once it has transferred nothing for that long.
 	attemptTimeout = 2*callTimeout + 2*time.Second
 	// retryTimeout is how long an operator's call outlasts an election or a recovery.
 	retryTimeout = 20 * time.Second
@@ -249,11 +249,17 @@ func (e endpoint[Request, Reply]) callLeader(ctx context.Context, c *Client, req
 }
 
 func (c *Client) postBody(ctx context.Context, url, contentType string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := wait.WithIdleTimeout(ctx, attemptTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if len(body) > maxUnlimitedPolicyBytes { // The transport sends a plain bytes.Reader in one write with the header.
+		request.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(wait.NewProgressReader(ctx, bytes.NewReader(body))), nil
+		}
+		request.Body, _ = request.GetBody()
 	}
 	request.Header.Set("Content-Type", contentType)
 	// Every call is idempotent. This lets the transport retry one whose idle connection had closed.
@@ -263,7 +269,7 @@ func (c *Client) postBody(ctx context.Context, url, contentType string, body []b
 		return nil, err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxMessageSize))
+	answer, err := io.ReadAll(wait.NewProgressReader(ctx, http.MaxBytesReader(nil, response.Body, maxMessageSize)))
 	if err != nil || response.StatusCode == http.StatusOK {
 		return answer, err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// heartbeatTimeout bounds one heartbeat, and with it the failover from a paused controller.
+	// heartbeatTimeout ends a heartbeat that transfers nothing, and so bounds the failover from a paused controller.
 	heartbeatTimeout = PollDuration + 4*time.Second
 	// minReportInterval coalesces bursts of ReportNow.
 	minReportInterval      = 50 * time.Millisecond
@@ -198,9 +198,14 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, heartbeat Heartbeat
 	}
 	<-s.semaphore
 
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	ctx, cancel := wait.WithIdleTimeout(ctx, heartbeatTimeout)
 	defer cancel()
+	startTime := time.Now()
 	reply, err := s.agent.config.Controller.ExchangeHeartbeat(ctx, heartbeat)
+	if time.Since(startTime) > heartbeatTimeout {
+		// Signed documents stay valid, but the rest of a slow reply is outdated. IsRecovering keeps it from counting as contact.
+		return HeartbeatReply{Documents: reply.Documents, IsRecovering: true}, err
+	}
 	if err == nil {
 		s.agent.deliverStoreReply(reply.Store)
 	}
