@@ -113,6 +113,26 @@ func (e *stateEditor) mergeRestrictions(next *snapshot, other restrictions) {
 	}
 }
 
+// adoptPolicy replaces the policy of next with that of other, which has a higher version. A leader that has recovered holds every
+// change that a quorum has stored, and other may precede those changes if its signer's clock was ahead. So other can only remove access.
+func (e *stateEditor) adoptPolicy(next, other *snapshot) {
+	own, merged := next.policy, other.policy
+	next.policy, next.documents.Policy = other.policy, other.documents.Policy
+	if !next.isRecovered || merged.Controllers.Version > own.Controllers.Version {
+		return
+	}
+	merged = copyWithEdits(merged, PolicyChange{Block: own.Blocklist})
+	maps.DeleteFunc(merged.Tokens, func(hash blob.Hash, _ membership.Token) bool {
+		_, isKnown := own.Tokens[hash]
+		return !isKnown
+	})
+	maps.DeleteFunc(merged.Issuers, func(name string, issuer membership.Issuer) bool { return !issuer.HasSameRights(own.Issuers[name]) })
+	merged.RevokedIssuers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(merged.RevokedIssuers, own.RevokedIssuers))))
+	if !areRulesEqual(merged, other.policy) || len(merged.RevokedIssuers) != len(other.policy.RevokedIssuers) {
+		e.replacePolicy(next, merged)
+	}
+}
+
 // applyRestrictions adds to the policy those of next.Restrictions that it precedes.
 func (e *stateEditor) applyRestrictions(next *snapshot) {
 	if next.documents.Policy == nil || next.policy.Version >= next.Restrictions.UnixMilli {

@@ -89,7 +89,7 @@ func (e *stateEditor) mergeSnapshot(next, other *snapshot, checkpointEpoch uint6
 		next.setCommittee(other.committee)
 	}
 	if other.policy.Version > next.policy.Version {
-		next.policy, next.documents.Policy = other.policy, other.documents.Policy
+		e.adoptPolicy(next, other)
 	}
 	e.mergeRestrictions(next, other.Restrictions)
 	if other.reservedEpoch < next.getSkipEpoch() {

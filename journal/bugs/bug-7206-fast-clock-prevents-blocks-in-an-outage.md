@@ -7,5 +7,5 @@
 - **Fix.** Such a restriction takes its time in the next generation, which is the version's bits from 2^44 up. The recovery moves the policy there, so versions follow the clock again.
   While the clock is behind, ordinary versions advance by 2^15, so that they outrank the increments of an outage.
 - **Rejected.** A new generation for every outage, or for every clock that is behind. After a restore of an older backup, an absent gateway's policy would then outrank all later changes.
-- **Not covered.** A leader whose clock first jumps ahead signs a policy that at most `2f` shards store, and all controllers then lose it. That policy outranks a later restriction when it returns, as before.
+- **Not covered.** A policy from a fast clock that all controllers have lost: [7500](bug-7500-returning-policy-undoes-restrictions.md) and [7503](bug-7503-recovery-prefers-a-policy-from-a-fast-clock.md).
 - **Test.** `TestBlockDuringAnOutageWorksAfterTheClockWasAhead`.
