@@ -147,6 +147,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Test of the tombstone floor's code (model-tested)](reviews/tombstone-floor-code.md)
 - [Second test of the tombstone floor (model-tested)](reviews/tombstone-floor-loss.md)
 - [Review of the tombstone floor's design (model-tested)](reviews/tombstone-floor.md)
+- [Test of the policy's age](reviews/policy-age.md)
 - [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
