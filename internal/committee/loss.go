@@ -43,8 +43,15 @@ func (s *LossState) GetSkipEpoch() uint64 {
 
 // MayHaveLost reports whether synced indexes can lack record although it is certified and not deleted.
 func (s *LossState) MayHaveLost(record *blob.Record) bool {
-	return s.FirstTrackedEpoch == 0 || record.Epoch < max(s.FirstTrackedEpoch, s.LossEpoch)
+	return s.FirstTrackedEpoch == 0 || record.Epoch < s.GetIntactEpoch()
 }
+
+// GetIntactEpoch returns the epoch from which on no recorded or unrecorded loss has taken a record. Until the controllers
+// record losses, that is 0.
+func (s *LossState) GetIntactEpoch() uint64 { return max(s.FirstTrackedEpoch, s.LossEpoch) }
+
+// MayHaveHadLoss is false only if the controllers have recorded losses since epoch 1, and there was none.
+func (s *LossState) MayHaveHadLoss() bool { return s.GetIntactEpoch() != 1 }
 
 // PrecedesLoss reports whether record, which may be nil, began before LossEpoch. The shards that acknowledged it may be gone,
 // so no other's lack of it or of its pairs shows that it has no certificate.

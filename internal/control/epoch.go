@@ -73,6 +73,7 @@ func (e *epochStarter) startEpoch(epoch uint64) error {
 		}
 		if next.committee != nil {
 			next.PreviousReplicas = next.getCheckpointReplicas()
+			next.updateEraExtension(signed, e.config.TombstoneRetention)
 			e.recordEpochStart(next, signed)
 			next.History.updateConfirmations(e.observeNodes(next))
 		}

@@ -57,7 +57,15 @@ func (e *eraStarter) advanceEra() error {
 		return nil
 	}
 	e.checkedAt = time.Now()
-	if status := e.describeFloor(current.committee); status.EraOverdueSeconds == 0 || len(status.EraAwaitedNodes) > 0 {
+	isUntracked := current.committee.GetConfirmedFormat() >= committee.AccessFormat && current.committee.FirstTrackedEpoch == 0
+	if isUntracked && time.Since(e.startedAt) > downTimeout {
+		// A leader of d74b435e has signed the committee, so the nodes know of no loss or skip until the next one.
+		return e.commitState(func(next *snapshot) error {
+			next.Changes.IsDue = true
+			return nil
+		})
+	}
+	if status := e.describeFloor(current); status.EraOverdueSeconds == 0 || len(status.EraAwaitedNodes) > 0 {
 		return nil
 	}
 	era := current.committee.Era + 1
@@ -68,16 +76,29 @@ func (e *eraStarter) advanceEra() error {
 	})
 }
 
-func (v *clusterView) describeFloor(current *committee.Committee) FloorStatus {
+func (v *clusterView) describeFloor(s *snapshot) FloorStatus {
+	current := s.committee
 	status := FloorStatus{Era: current.Era, FloorEra: current.Era.GetFloorEra()}
 	if current.EraStartTime.IsZero() {
 		return status
 	}
-	status.NextEraTime = current.EraStartTime.Add(v.config.TombstoneRetention / blob.RetainedEraCount)
+	status.NextEraTime = s.getNextEraTime(v.config.TombstoneRetention)
 	if status.EraOverdueSeconds = max(v.config.Now().Sub(status.NextEraTime).Seconds(), 0); status.EraOverdueSeconds > 0 {
 		status.EraAwaitedNodes = v.listAwaitedHolders(current, func(s *session) bool { return s.report.SyncedEra >= current.Era })
 	}
 	return status
+}
+
+func (s *snapshot) getNextEraTime(retention time.Duration) time.Time {
+	return s.committee.EraStartTime.Add(retention/blob.RetainedEraCount + min(s.EraExtension, retention))
+}
+
+// updateEraExtension precedes the change to the committee signed. An era that starts early ends no earlier than it would have,
+// so a series of declarations does not shorten the time in which the lost disks can be imported.
+func (s *snapshot) updateEraExtension(signed *committee.Committee, retention time.Duration) {
+	if signed.Era > s.committee.Era {
+		s.EraExtension = max(s.getNextEraTime(retention).Sub(signed.StartTime), 0)
+	}
 }
 
 // getNextEraState returns the era of the committee that follows that of s, and that draft describes.
@@ -91,6 +112,9 @@ func (s *snapshot) getNextEraState(draft committee.Draft) (state committee.EraSt
 	if s.isEpochSkipDue() {
 		era = max(era, state.Era+1)
 		state.LossState = state.WithEpochSkip(committee.EpochSkip{Epoch: draft.Epoch, Era: state.Era + 1})
+	} else if s.MinEpoch > state.GetSkipEpoch() {
+		// An earlier format or a leader of d74b435e has left the skip unrecorded. Its era is unknown, so every era counts as reused.
+		state.LossState = state.WithEpochSkip(committee.EpochSkip{Epoch: s.MinEpoch})
 	}
 	if s.isEpochSkipDue() || s.Changes.HasLoss {
 		state.LossEpoch = draft.Epoch

@@ -49,6 +49,8 @@ type state struct {
 	MinEra blob.Era `cbor:"110,keyasint,omitempty"`
 	// UnsyncedEraCount is the number of eras that losses have started since every holder was last seen synced.
 	UnsyncedEraCount int `cbor:"111,keyasint,omitempty"`
+	// EraExtension is the time by which the committee's era started early, and so lasts longer.
+	EraExtension time.Duration `cbor:"112,keyasint,omitempty"`
 	// GenesisID is random, and tells apart two histories that began with the same keys. Zero means unknown.
 	GenesisID uint64 `cbor:"60,keyasint,omitempty"`
 	// MinEpoch is the lowest number that the next reservation may take.

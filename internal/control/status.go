@@ -97,7 +97,7 @@ func (b *statusBuilder) buildStatus() Status {
 	}
 	incompleteCounts, isNamed := status.countSlots(observed, input)
 	status.LayoutStatus = observed.describeLayout(isNamed)
-	status.FloorStatus = b.describeFloor(current)
+	status.FloorStatus = b.describeFloor(observed.snapshot)
 	status.HandoverComplete = status.IncompleteSlotCount == 0 && observed.isRecovered
 	status.IsOverdue = status.AwaitedSlotCount > 0 && (observed.IsOverdue || b.config.Now().After(current.Deadline))
 	isSlow, versions, pairCounts := b.findSlowNodes(), b.getNodeVersions(), observed.getSlotPairCounts()

@@ -56,14 +56,14 @@ func (s *service) checkFreshAuthority(partition int) error {
 // classifyAbsentBlob answers for a blob without a live record. A tombstone ends only its own reference, and after a loss the
 // index may lack the others. Only a later deletion of all references covers those.
 func (s *service) classifyAbsentBlob(entry store.Entry) (wire.ImportPairReply, error) {
-	lossEpoch := s.config.Agent.GetCommittee().LossEpoch
-	reply := wire.ImportPairReply{State: wire.PairUnknown, MayLackReferences: lossEpoch != 0}
+	current := s.config.Agent.GetCommittee()
+	reply := wire.ImportPairReply{State: wire.PairUnknown, MayLackReferences: current.MayHaveHadLoss()}
 	if len(s.store.GetUndecidedRecords(entry.ID)) > 0 {
 		return reply, fmt.Errorf("blob %s has an undecided record of a retired writer key", entry.ID)
 	}
 	_, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
 		if !record.IsReservation {
-			coversLostReferences := record.Reference == blob.AllReferences && record.Purpose == blob.PurposeNone && record.Epoch >= lossEpoch
+			coversLostReferences := record.Reference == blob.AllReferences && record.Purpose == blob.PurposeNone && !current.MayHaveLost(&record)
 			reply.State, reply.MayLackReferences = wire.PairDeleted, reply.MayLackReferences && !coversLostReferences
 		}
 		return true
@@ -181,14 +181,14 @@ func (s *service) isImportableRecord(record blob.Record) (bool, error) {
 	return !slices.ContainsFunc(overridden, isLater), errors.Join(err, deletionError)
 }
 
-// isShortenedRecord reports whether record is live, and a write that could not see it has set an earlier expiry.
+// isShortenedRecord reports whether record is live, and a write that may not have seen it has set an earlier expiry.
+// The committee names only the latest loss, and another may lie between the two.
 func (s *service) isShortenedRecord(record blob.Record) (bool, error) {
-	lossEpoch := s.config.Agent.GetCommittee().LossEpoch
-	if record.Epoch >= lossEpoch || !record.IsLive(s.config.Now()) || record.Purpose != blob.PurposeNone {
+	if !s.config.Agent.GetCommittee().MayHaveLost(&record) || !record.IsLive(s.config.Now()) || record.Purpose != blob.PurposeNone {
 		return false, nil
 	}
 	stored, err := s.store.GetRecord(record.GetPosition())
-	return stored != nil && !stored.IsTombstone() && stored.Epoch >= lossEpoch && stored.ExpiresAt < record.ExpiresAt, err
+	return stored != nil && !stored.IsTombstone() && stored.Epoch > record.Epoch && stored.ExpiresAt < record.ExpiresAt, err
 }
 
 // listUnnamedTombstones returns the tombstones of the references without a name. A deletion of the legacy reference, whose

@@ -61,25 +61,27 @@ func (s *service) handleGetPair(ctx context.Context, call *rpc.Call, request *wi
 	if reply.IsMissing = isMissing(err); err != nil && !reply.IsMissing {
 		return err
 	}
-	reply.IsUnacknowledged = reply.IsMissing && s.isUnacknowledged(request.ID, request.Shard)
+	if reply.IsMissing {
+		reply.IsUnacknowledged, reply.LacksRecord = s.isUnacknowledged(request.ID, request.Shard)
+	}
 	defer bufferpool.Put(metadata)
 	defer bufferpool.Put(slivers)
 	return sendReply(call, reply, metadata, slivers)
 }
 
-// isUnacknowledged is wire.PairReply.IsUnacknowledged for a pair that the node lacks.
-func (s *service) isUnacknowledged(id blob.ID, shard int) bool {
+// isUnacknowledged is wire.PairReply.IsUnacknowledged and LacksRecord for a pair that the node lacks.
+func (s *service) isUnacknowledged(id blob.ID, shard int) (isUnacknowledged, lacksRecord bool) {
 	entry, err := s.store.GetEntry(id)
 	current, partition := s.reconciler.GetRoles(), s.params.GetPartition(id)
 	if err != nil || current.View.Committee.GetFormat() < committee.ReferenceFormat {
-		return false
+		return false, false
 	}
 	// After a controller's clock has jumped back, a blob that was rightly collected is retained again.
 	if policy := s.reconciler.Collector.GetRetention(current); !policy.IsRetained(entry.Record) || policy.IsLocallyExpired(entry.Record) {
-		return s.store.IsSynced(partition) && current.Partitions[partition].GetAcceptedOrFormer().Has(shard)
+		return s.store.IsSynced(partition) && current.Partitions[partition].GetAcceptedOrFormer().Has(shard), true
 	}
 	shards, err := s.store.GetUnacknowledgedShards(id)
-	return err == nil && shards.Has(shard)
+	return err == nil && shards.Has(shard), false
 }
 
 func (s *service) readParts(ctx context.Context, class rpc.Class, request *wire.PairRequest) (metadata, slivers []byte, err error) {

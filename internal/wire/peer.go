@@ -81,6 +81,8 @@ type PairReply struct {
 	IsMissing bool `cbor:"1,keyasint,omitempty"`
 	// IsUnacknowledged means that the shard is known to have acknowledged no live record of the blob.
 	IsUnacknowledged bool `cbor:"2,keyasint,omitempty"`
+	// LacksRecord means that IsUnacknowledged rests only on the lack of a live record, which a loss can also cause.
+	LacksRecord bool `cbor:"170,keyasint,omitempty"`
 }
 
 // GroupsRequest asks for whole groups of the pairs of Shard.

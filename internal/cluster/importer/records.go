@@ -60,7 +60,7 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 	if err != nil {
 		return err
 	}
-	if m.cluster.committee.Load().LossEpoch != 0 {
+	if m.cluster.committee.Load().MayHaveHadLoss() {
 		for _, record := range records {
 			m.indexedIDs[record.ID] = true
 		}

@@ -83,7 +83,8 @@ type unacknowledgedBlob struct {
 }
 
 // findUnacknowledgedBlobs returns the blobs to which records give their first reference while this node lacks a pair;
-// see repair.Repairer.IsUncertified. An index without the synced marker is still learning of certified blobs.
+// see repair.Repairer.IsUncertified. An index without the synced marker is still learning of certified blobs, and
+// one that may have started empty since a record's epoch is no witness of its write.
 func (s *Syncer) findUnacknowledgedBlobs(
 	current *assignment.Roles, policy gc.Retention, partition int, records []blob.Record,
 ) (blobs []unacknowledgedBlob) {
@@ -92,7 +93,7 @@ func (s *Syncer) findUnacknowledgedBlobs(
 	}
 	own := &current.Partitions[partition]
 	for _, record := range records {
-		if !policy.IsRetained(&record) || current.View.Committee.PrecedesLoss(&record) {
+		if !policy.IsRetained(&record) || record.Epoch < current.View.Committee.GetIntactEpoch() {
 			continue
 		}
 		entry, err := s.Store.GetEntry(record.ID)

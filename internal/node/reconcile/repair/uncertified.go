@@ -12,9 +12,12 @@ import (
 // without a pair and never obtained one prove that. The blob is then abandoned: it is absent, and no loss is reported.
 
 // countEvidence notes what a holder's reply for group 0 says of the blob's certificate. A source knows nothing of
-// a write that began after its slot had moved.
+// a write that began after its slot had moved, and an index nothing of one from before it started empty.
 func (r *Repairer) countEvidence(pair *Pair, helper holder, reply wire.PairReply) {
 	c := r.GetRoles().View.Committee
+	if reply.LacksRecord && pair.Record.Epoch < c.GetIntactEpoch() {
+		return
+	}
 	isOwner := c.GetSlot(pair.Slot.Partition, helper.shard).Owner == helper.member.ID
 	if reply.IsUnacknowledged && (isOwner || pair.Record.Epoch < c.GetLatestDepartureEpoch(helper.member.ID)) {
 		pair.unacknowledgedShards = pair.unacknowledgedShards.With(helper.shard)
