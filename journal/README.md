@@ -128,6 +128,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of the lean layout (model-tested)](reviews/lean-layout.md)
 - [Leased fills, cache aging, pacing and long outages](reviews/leased-fills-and-long-outages.md)
 - [What the code assumes of its libraries](reviews/library-assumptions.md)
+- [Review of the rules for losses and restores](reviews/loss-history.md)
 - [Two suspected faults of a node](reviews/node-leads.md)
 - [The one-writer store and `gimbal import` (model-tested)](reviews/one-writer-store.md)
 - [Test of the client's read limit, delayed refusals, the policy's age and commits during planning](reviews/overload-and-policy-age.md)

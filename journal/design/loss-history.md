@@ -15,7 +15,7 @@ The committee has a `LossState`, so every process sees the same losses. A progra
 | A checkpoint or a store counter from before the latest skip is ignored, the leader's own too. | `control/state_editor.go` |
 | A node whose committee precedes a skip and has reached its era refuses all later committees, and closes its store. Owners merge no offer from before a skip. | `committee/loss.go`, `node/lost_history.go` |
 | No lack of a record from before the loss epoch, or of its pairs, is evidence. It is archived before its removal, never abandoned, and never `deleted` to an import because another reference is. | `MayHaveLost`, `PrecedesLoss` |
-| The epochs before `FirstTrackedEpoch` may have had a loss. A leader of d74b435e drops the state, so the next one sets that epoch again. | `control/era.go` |
+| The epochs before `FirstTrackedEpoch` may have had a loss. A leader of d74b435e drops the state, so the next one starts an epoch that sets it again, and lists a skip that `MinEpoch` shows. | `control/era.go` |
 
 Every record that may return therefore ranks below the base of the later writes, or reaches the cluster only through an import, which compares epochs.
 
