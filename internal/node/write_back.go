@@ -14,7 +14,7 @@ import (
 // maxScannedRecordCount bounds the work of a vote on a blob with many references.
 const maxScannedRecordCount = 1024
 
-// listRemovals sets Removals and UnlistedDigest of vote, which calls the blob of entry absent to audience.
+// listRemovals sets Removals and UnlistedDigest, or else RecentDigests, of vote, which calls the blob of entry absent to audience.
 func (s *service) listRemovals(entry store.Entry, audience blob.Audience, now time.Time, vote *wire.Vote) (err error) {
 	current, isComplete := s.config.Agent.GetCommittee(), false
 	if entry.GetRecordCount() <= maxScannedRecordCount {
@@ -30,7 +30,10 @@ func (s *service) listRemovals(entry store.Entry, audience blob.Audience, now ti
 		})
 	}
 	if !isComplete {
-		vote.Removals, vote.UnlistedDigest = nil, vote.Digest
+		vote.Removals, vote.UnlistedDigest = nil, wire.RecordDigest{}
+		for _, digest := range s.store.ListRecentDigests(entry, wire.MaxRecentDigestCount) {
+			vote.RecentDigests = append(vote.RecentDigests, wire.RecordDigest(digest))
+		}
 	}
 	return err
 }

@@ -84,3 +84,32 @@ func TestAbsenceNeedsEqualDigestsIfTheRemovalsAreTooMany(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
 	})
 }
+
+// Each node gets the writes with another delay, so no two have the same records at any time.
+func TestAbsenceOfABlobWithManyChangingReferences(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
+		deleteReference := func(index int) {
+			s.writer.sendRequest(http.MethodDelete, "/v1/blobs/"+b.id.String()+"?reference="+strconv.Itoa(index), nil, nil)
+		}
+		for index := range wire.MaxRemovalCount {
+			deleteReference(index)
+		}
+		s.setFilter(func(m message, _ <-chan struct{}) bool {
+			if m.isFrom(s.writer.peer.ID) && m.isTo("ABCD") {
+				time.Sleep(time.Duration(m.to[0]-'A') * 25 * time.Millisecond)
+			}
+			return !m.isFrom("ABCD")
+		})
+		for index := range 100 {
+			s.tasks.Go(func() {
+				time.Sleep(time.Duration(index) * 17 * time.Millisecond)
+				deleteReference(wire.MaxRemovalCount + index)
+			})
+		}
+		s.advanceTime(500 * time.Millisecond)
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+		s.tasks.Wait()
+	})
+}

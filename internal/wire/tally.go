@@ -58,6 +58,8 @@ type Ballot struct {
 	// The node would have given this answer from before the tally counted its UnchangedFrom-th vote until after
 	// it counted its UnchangedUntil-th. That interval is empty until the node has voted twice.
 	UnchangedFrom, UnchangedUntil int
+	// digests has every Digest that the node is known to have had since its vote at UnchangedFrom.
+	digests map[RecordDigest]bool
 }
 
 // NewTally returns an empty tally for the votes that c's owners give to request.
@@ -260,7 +262,7 @@ func (t *Tally) addClock(owned committee.ShardSet, clock int64) {
 
 func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt int) {
 	t.voteCount++
-	ballot := &Ballot{Vote: vote, Shards: owned, UnchangedFrom: t.voteCount}
+	ballot := &Ballot{Vote: vote, Shards: owned, UnchangedFrom: t.voteCount, digests: map[RecordDigest]bool{vote.Digest: true}}
 	index := slices.IndexFunc(t.Ballots, func(other *Ballot) bool { return other.Shards == owned })
 	if index < 0 {
 		isReplaced := func(other *Ballot) bool { return !other.Shards.Intersect(owned).IsEmpty() }
@@ -269,8 +271,10 @@ func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt in
 	}
 	// A record that expires changes the answer and not the digest.
 	if previous := t.Ballots[index]; vote.hasSameRecords(&previous.Vote) && previous.Authoritative == vote.Authoritative &&
-		previous.UnlistedDigest == vote.UnlistedDigest && previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) && (previous.OpenIntent == nil) == (vote.OpenIntent == nil) {
+		previous.UnlistedDigest == vote.UnlistedDigest && previous.listsRemovals() == vote.listsRemovals() &&
+		previous.IsLive == vote.IsLive && (previous.Visible == nil) == (vote.Visible == nil) && (previous.OpenIntent == nil) == (vote.OpenIntent == nil) {
 		ballot.UnchangedFrom, ballot.UnchangedUntil = previous.UnchangedFrom, requestedAt
+		ballot.inheritDigests(previous)
 	}
 	t.Ballots[index] = ballot
 }

@@ -97,8 +97,10 @@ type Vote struct {
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`
 	// Removals is the records that may have replaced one which the audience could read, if the vote calls the blob absent.
 	Removals []blob.Record `cbor:"190,keyasint,omitempty"`
-	// UnlistedDigest covers such records that are not in Removals, because they are too many or their key is retired.
+	// UnlistedDigest covers such records that are not in Removals, because their key is retired.
 	UnlistedDigest RecordDigest `cbor:"191,keyasint,omitzero"`
+	// RecentDigests replaces both if they are too many. It has the latest values of Digest, the oldest first.
+	RecentDigests []RecordDigest `cbor:"193,keyasint,omitempty"`
 }
 
 // hasSameRecords reports whether the node that sent earlier and then v has gained no record for the audience in between.

@@ -13,8 +13,11 @@ import (
 // may have replaced a readable one. Every later index sync and every later write then meets them. A lookup whose quorum
 // differs writes them back with its next requests.
 
-// MaxRemovalCount is the limit of Vote.Removals.
-const MaxRemovalCount = 256
+// The limits of Vote.Removals and Vote.RecentDigests.
+const (
+	MaxRemovalCount      = 256
+	MaxRecentDigestCount = 256
+)
 
 // IsRemoval reports whether record, which does not let the lookup's audience read, may have replaced a record that did. A first
 // rank replaces no certified record, and every index has had the certified records that are old.
@@ -70,4 +73,40 @@ func (t *Tally) IsAbsenceFinal() bool {
 		}
 		return shards.Intersect(t.Absent).Count() >= t.Committee.Params.GetQuorum()
 	})
+}
+
+func (v *Vote) listsRemovals() bool { return len(v.RecentDigests) == 0 }
+
+// inheritDigests adds the digests of previous, the node's earlier ballot, and those that the node has had since then.
+func (b *Ballot) inheritDigests(previous *Ballot) {
+	b.digests = previous.digests
+	b.digests[b.Digest] = true
+	// If the list lacks the previous digest, that may have come from another change than a merge.
+	if index := slices.Index(b.RecentDigests, previous.Digest); index >= 0 && len(b.RecentDigests) <= MaxRecentDigestCount {
+		for _, digest := range b.RecentDigests[index:] {
+			b.digests[digest] = true
+		}
+	}
+}
+
+// HasSharedRemovals reports whether a quorum of ballots has the same removals. The caller has shown that each is unchanged
+// since an instant before its latest request, which therefore wrote back the listed ones. Nodes that list none must instead
+// have passed through one state, which they do at different times while the blob keeps changing.
+func HasSharedRemovals(params blob.Params, ballots []*Ballot) bool {
+	listingCounts, stateCounts := map[RecordDigest]int{}, map[RecordDigest]int{}
+	hasQuorum := func(counts map[RecordDigest]int, digest RecordDigest, ballot *Ballot) bool {
+		counts[digest] += ballot.Authoritative.Count()
+		return counts[digest] >= params.GetQuorum()
+	}
+	for _, ballot := range ballots {
+		if ballot.listsRemovals() && hasQuorum(listingCounts, ballot.UnlistedDigest, ballot) {
+			return true
+		}
+		for digest := range ballot.digests {
+			if hasQuorum(stateCounts, digest, ballot) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -10,7 +10,9 @@
   Two searches with `HasCollection` then failed, because the model marked every new owner without a pair. It now inherits only a mark of its source, as in the code, and both pass.
 - **Cost.** None for a 404 with equal digests on the read path, or for a write that succeeds. A vote of absence reads up to 1,024 records of the blob. A second round has one sync on the nodes that lacked a removal.
   The 404 of an extension, publication or certificate request has one more round if the quorum differs. These were counted, not timed.
-- **Availability.** A quorum must agree without a write-back on the removals of a retired key, and on all records if the blob has over 1,024, or over 256 removals. While it does not, the answer is 503.
+- **Large blobs.** With over 1,024 records or 256 removals, a vote lists none. The first version then required equal digests, and `field-private-blob-503-under-writes` got 6 refusals in 298 reads.
+  Such a vote now lists the node's last 256 digests of the blob, and a quorum must have passed through one of them during the lookup (`TestAbsenceOfABlobWithManyChangingReferences`). The script then got none in 433.
+- **Availability.** The answer is 503 while no quorum shares such a digest, or the removals of a retired key.
   Nodes of d74b435e neither list nor merge removals, so the rule holds once they are upgraded.
 
 | Option | Why not |

@@ -66,8 +66,7 @@ func listVisibleRecords(tally *wire.Tally, id blob.ID, audience blob.Audience, d
 }
 
 // provesAbsence reports whether a quorum of the ballots, none of which has a visible record, describes one instant.
-// Otherwise each could have missed another of two references that were live in turn. Such a quorum also shares its removals: a
-// request after that instant has written back those that the ballots list.
+// Otherwise each could have missed another of two references that were live in turn.
 func provesAbsence(params blob.Params, ballots []*wire.Ballot) bool {
 	hasQuorum := func(isCounted func(*wire.Ballot) bool) bool {
 		count := 0
@@ -83,9 +82,9 @@ func provesAbsence(params blob.Params, ballots []*wire.Ballot) bool {
 	}
 	return slices.ContainsFunc(ballots, func(pivot *wire.Ballot) bool {
 		return hasQuorum(func(b *wire.Ballot) bool { return b.Digest == pivot.Digest }) ||
-			hasQuorum(func(b *wire.Ballot) bool {
-				return b.UnchangedFrom <= pivot.UnchangedFrom && pivot.UnchangedFrom <= b.UnchangedUntil && b.UnlistedDigest == pivot.UnlistedDigest
-			})
+			wire.HasSharedRemovals(params, slices.DeleteFunc(slices.Clone(ballots), func(b *wire.Ballot) bool {
+				return b.UnchangedFrom > pivot.UnchangedFrom || pivot.UnchangedFrom > b.UnchangedUntil
+			}))
 	})
 }
 

@@ -86,6 +86,7 @@ func (x *RecordIndex) MergeRecords(records ...blob.Record) (changed []blob.Recor
 		if isChanged {
 			changed = append(changed, records[index])
 			x.visibility.countRecord(&records[index])
+			x.visibility.digests.addEntry(stored.entry)
 		}
 		return isChanged, err
 	})

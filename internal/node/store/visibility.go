@@ -16,6 +16,7 @@ type visibilityCounters struct {
 	// offset distinguishes the versions of two runs of the process.
 	offset  uint64
 	buckets [visibilityBucketCount]atomic.Uint64
+	digests digestHistory
 }
 
 func newVisibilityCounters() *visibilityCounters {
