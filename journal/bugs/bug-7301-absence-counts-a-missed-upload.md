@@ -15,6 +15,13 @@
 - **Availability.** The answer is 503 while no quorum shares such a digest, or the removals of a retired key.
   Nodes of d74b435e neither list nor merge removals, so the rule holds once they are upgraded.
 
+Median milliseconds of 200 sequential requests, in three alternating runs on 32 cores with a load of up to 180. The differences are within the noise. No fault was injected.
+
+| | Upload of 4 KB | Deletion | 404 of a read | 404 of a certificate request |
+|---|---|---|---|---|
+| Before (0ec53aa6) | 23.8, 39.8, 45.5 | 19.5, 32.6, 38.5 | 3.5, 6.5, 5.5 | 3.0, 4.5, 4.9 |
+| With the fixes of 7301 to 7303 (d596c95d) | 23.6, 39.1, 31.2 | 18.5, 32.3, 25.7 | 3.4, 5.2, 4.5 | 3.0, 4.4, 3.8 |
+
 | Option | Why not |
 |---|---|
 | Require equal digests of every 404 | It passes the model, but reopens [bug 236](bug-236-private-blob-503.md): a blob whose private references keep changing gets no 404. |
