@@ -1,7 +1,7 @@
 # Bug 6181: recovery is very slow on saturated cores
 
 - **Status:** fixed for the first observation. The other two have the same minimum rate, and [`handover-cores`](../benchmarks/fourth-benchmarks.md) still misses its target. The sizing guide says so.
-- **Found by** three observations, which may have different causes. Only the first has a test.
+- **Found by** three observations, which may have different causes. The second has no test.
   1. [Nodes that missed 22 writes](../reviews/lean-default.md) still had `missing_data` after 5 minutes on 2 saturated cores.
   2. [In fault checks](../reviews/routed-reads-and-delegation.md) at a machine load over 300, a wiped node still lacked about 320 pairs after 2 minutes.
   3. [A handover at 75% load](../design/epoch-start.md) can stay near its minimum rate.
@@ -27,3 +27,6 @@ Missed writes do not appear in the routing state. If all nodes have some, they c
 With the delay in the four nodes' own meters instead, 22 blobs of 4 MiB + 1 took 109 s before the fix, against 13 s with the reports (one run each, `GOMAXPROCS` 1).
 
 **Not built.** Below about 350 KB a decode is cheaper than symbols, at 23 calls against 44, and would serve all of a node's shards of the blob. A batch over several slots needs a new request.
+
+**The third observation is open.** A standby node gets one report of its sources' core delay for each call, and those decay in between, so its baseline stays 0 and its target 1 ms.
+`TestStandbyNodeLeavesItsMinimumRateBesideASteadyCoreDelay` is an expected failure. It passes with 78efe4be, which holds the reports, and [was removed](../design/epoch-start.md) because its effect on a launch is unknown.

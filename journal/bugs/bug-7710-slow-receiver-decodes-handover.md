@@ -4,4 +4,4 @@
 - **Symptom.** A node copies lean slots from many sources, at under about 18 KB/s from each. It restores 3 to 5 of about 26 MiB in 223 s, at 8 to 13 network bytes per byte. From one source it takes 106 s, at 1.0.
 - **Cause.** `cancelSlowCalls` takes a source for silent if no whole call has ended in time, although its bytes arrive. Each cancelled pair is decoded over the same link, which starves the other streams.
 - **Possible fix.** Advance `progressAt` whenever bytes arrive. A trial of that completed in 108 s.
-- **Test.** No test yet.
+- **Test.** `TestCallWhoseBytesArriveSlowlyIsNotCancelled`, an expected failure.

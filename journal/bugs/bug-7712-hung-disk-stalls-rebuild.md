@@ -4,4 +4,4 @@
 - **Symptom.** A node's disk hangs while its process runs. 120 s after its eviction, the new owner has 9 of 200 pairs. With the process killed, it has all within 1 s.
 - **Cause.** `getSources` ignores that the source is down. The process sends keepalives, so each call waits for its own timeout. The source is bypassed only after a sixteenth of the deadline.
 - **Possible fix.** Skip a source that the routing state reports as down, and treat one as late after its first timeout.
-- **Test.** No test yet.
+- **Test.** `TestRebuildDoesNotWaitForAnEvictedNodeWhoseDiskHangs`, an expected failure. Calls that never end stand for the hung disk.

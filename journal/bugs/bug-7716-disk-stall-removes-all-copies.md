@@ -4,4 +4,4 @@
 - **Symptom.** A disk that is 99% free hangs for 35 s. None of its 28 whole copies remains 100 s later.
 - **Cause.** `hasRoom` is false whenever the store is not writable, and `runRemovals` takes that for a lack of space.
 - **Possible fix.** Remove copies only for lack of space, and scan again once there is room.
-- **Test.** No test yet.
+- **Test.** `TestCopySurvivesAStallOfItsDisk`, an expected failure.

@@ -4,4 +4,4 @@
 - **Symptom.** With more idle connections than the limit (2,728 in 512 MiB), an idle process answers each new client and `/_healthz` with 503, without `Retry-After`.
 - **Cause.** The limit is fasthttp's `Concurrency`, which closes no idle connection and writes its own 503.
 - **Possible fix.** Close the longest idle connection, as the gateway's `connectionSet` does.
-- **Test.** No test yet.
+- **Test.** `TestS3AcceptsANewClientBesideIdleConnections`, an expected failure.

@@ -4,4 +4,4 @@
 - **Symptom.** Sixty concurrent completions of 2.6 MB, each with 371,000 empty parts, take 2.2 GB under a limit of 1 GiB, and 35 s until `MalformedXML`.
 - **Cause.** A handler is counted as 1 MiB, and versitygw decodes all parts before their count is checked.
 - **Possible fix.** Weigh XML bodies by `Content-Length` in a semaphore, or count the parts first.
-- **Test.** No test yet.
+- **Test.** `TestS3RefusesOversizedPartListsWithinItsMemoryLimit`, an expected failure.

@@ -4,4 +4,4 @@
 - **Symptom.** An issuer is revoked under this version, and a leader of d74b435e then changes the policy. `issuer add` accepts the same name and key again, and the revoked tokens get 200.
 - **Cause.** That leader drops `Policy.RevokedIssuers`, which it does not know.
 - **Possible fix.** Keep the list in a field that d74b435e preserves, which would be code for older processes. Not tried.
-- **Test.** No test yet.
+- **Test.** `TestIssuerStaysRevokedAfterAPolicyChangeOfAFormat3Leader`, an expected failure. It signs the old leader's policy itself.

@@ -4,4 +4,4 @@
 - **Symptom.** Writes to the spool block, and one upload above 16 MiB arrives. Later uploads above 256 KiB get no answer in 100 s, while the probe and `/readyz` answer 200.
 - **Cause.** In `fillContent`, a worker keeps one of the gateway's `workerSlots` during its write, so one upload takes them all. Stripes in memory need a slot too, without a deadline.
 - **Possible fix.** Release the slot after hashing, and fail an upload whose spool call has taken 10 s.
-- **Test.** No test yet.
+- **Test.** `TestBodyInMemoryIsReadWhileTheDiskHangs`, an expected failure.

@@ -1,0 +1,24 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/knownbug"
+)
+
+func TestPausedReadsOfOneAddressRefuseNoOtherAddress(t *testing.T) {
+	knownbug.ExpectFailure(t, 7724)
+	runInBubble(t, Config{MemoryBytes: MinMemoryBytes, CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
+		popular := h.addBlob(testStripeSize)
+		h.requireRead(popular)
+		_, stop := startPausedViewers(h, slices.Repeat([]string{popular.path}, 4000))
+		defer stop()
+		other := &testClient{expected: popular.content, address: "198.51.100.1:1"}
+		other.readBlob(t.Context(), h, popular.path)
+		require.Equal(t, http.StatusOK, other.status)
+	})
+}
