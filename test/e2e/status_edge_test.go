@@ -14,19 +14,20 @@ import (
 func TestStatusPageCountsTheReadsOfEdges(t *testing.T) {
 	t.Parallel()
 	c := startEdgeCluster(t)
-	killProcess(t, c.Gateways[0]) // It has counted the reads of the start.
+	saved := c.getGateway(0).putBlobs(t, 1)
 	page := newGatewayClient(strings.TrimSuffix(c.Controllers[0].MetricsURL, "/metrics"), "")
-	waitUntil(t, func(collect *assert.CollectT) {
-		c.getEdge().sendRequest(collect, http.MethodGet, "/v1/blobs/"+computeID(nil), nil)
+	getReadRate := func(collect *assert.CollectT) float64 {
 		var live struct {
 			ReadsPerSecond float64 `json:"reads_per_second"`
-			Gateways       []struct {
-				IsDown bool `json:"is_down"`
-			} `json:"gateways"`
 		}
 		require.NoError(collect, json.Unmarshal(page.sendRequest(collect, http.MethodGet, "/status.json", nil).body, &live))
-		require.Len(collect, live.Gateways, 1)
-		require.True(collect, live.Gateways[0].IsDown)
-		require.Positive(collect, live.ReadsPerSecond)
-	})
+		return live.ReadsPerSecond
+	}
+	for _, reader := range []gatewayClient{c.getGateway(0), c.getEdge()} {
+		waitUntil(t, func(collect *assert.CollectT) {
+			reader.checkBlobs(collect, saved)
+			require.Positive(collect, getReadRate(collect))
+		})
+		waitUntil(t, func(collect *assert.CollectT) { require.Zero(collect, getReadRate(collect)) })
+	}
 }
