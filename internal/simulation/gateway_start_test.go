@@ -33,15 +33,15 @@ func (g *gatewayHost) filterExchanges(handle rpc.Handler) rpc.Handler {
 	}
 }
 
-// getStatus returns the status of a GET, which has the token secret unless that is empty.
+// getStatus returns the status of a GET, which has the token secret unless that is empty. It is statusReset if a block arrives
+// between the status and the body.
 func (g *gatewayHost) getStatus(path, secret string) int {
-	recorder := httptest.NewRecorder()
 	request := httptest.NewRequestWithContext(context.Background(), http.MethodGet, path, nil)
 	if secret != "" {
 		request.Header.Set("Authorization", "Bearer "+secret)
 	}
-	g.process.Load().handler.ServeHTTP(recorder, request)
-	return recorder.Code
+	status, _ := g.serveRequest(request)
+	return status
 }
 
 // sampleStatuses returns the distinct consecutive statuses of getStatus over duration.
