@@ -2,7 +2,7 @@
 import { readFile } from "node:fs/promises";
 import { build } from "esbuild";
 
-/** Properties that only this package and hash-wasm use. Shortening them keeps the bundle at its documented size. */
+/** Properties that only this package and hash-wasm use. Shortening them keeps the bundle small. */
 const internalProperties = [
   "abortRequest addBytes budgetMs checkPoolIsFull checkWasQueued computeDigest fetchRemainder finish hasher instance",
   "measureLatency offset probe renew responseTimeoutMs settings timeoutMs waitForRetry watchOperation",
