@@ -25,6 +25,8 @@ const (
 	readStallTimeout = 5 * time.Second
 	// tokenPropagationTimeout is how long a gateway may take to learn of a new token.
 	tokenPropagationTimeout = 5 * time.Second
+	// clockUpdateInterval is how often an idle instance reads a gateway's clock.
+	clockUpdateInterval = time.Minute
 )
 
 // ErrNoServiceToken means that the token of serve is missing, unknown, revoked or of another kind.
@@ -72,7 +74,11 @@ type clientKey struct {
 }
 
 // gatewayTransport closes its idle connections when a request fails on a reused one, since a firewall may have dropped all of them.
-type gatewayTransport struct{ *http.Transport }
+type gatewayTransport struct {
+	*http.Transport
+	// recordDate, unless nil, receives the Date of each response.
+	recordDate func(time.Time)
+}
 
 func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var isReused atomic.Bool
@@ -80,17 +86,21 @@ func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	response, err := t.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil && isReused.Load() {
 		t.CloseIdleConnections()
+	} else if err == nil && t.recordDate != nil {
+		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+			t.recordDate(date)
+		}
 	}
 	return response, err
 }
 
-func newGateways(config client.Config, logger *slog.Logger) (*gateways, error) {
-	config.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport()}}
+func newGateways(config client.Config, logger *slog.Logger, recordDate func(time.Time)) (*gateways, error) {
+	config.HTTPClient = &http.Client{Transport: gatewayTransport{client.NewTransport(), recordDate}}
 	config.RetriesWritesImmediately = true
 	_, err := client.New(config)
 	return &gateways{
 		config: config, logger: logger, readSilence: newSilenceDetector(config, readProbeTimeout),
-		readHTTPClient: &http.Client{Transport: gatewayTransport{client.NewTransport()}},
+		readHTTPClient: &http.Client{Transport: gatewayTransport{Transport: client.NewTransport()}},
 	}, err
 }
 
@@ -107,6 +117,13 @@ func (g *gateways) getTokenClient(token string, failsFast bool) *client.Client {
 		cached, _ = g.clients.LoadOrStore(clientKey{token, failsFast}, created)
 	}
 	return cached.(*client.Client)
+}
+
+// updateClock makes a request whose response reaches recordDate, and reports whether a gateway has answered it.
+func (g *gateways) updateClock(ctx context.Context) bool {
+	_, err := g.getTokenClient(g.config.Token, false).DescribeToken(ctx)
+	_, isRefusal := errors.AsType[*client.StatusError](err)
+	return err == nil || isRefusal
 }
 
 // getClient returns the client that acts for owner.

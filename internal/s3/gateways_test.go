@@ -21,7 +21,7 @@ func TestTranslateErrorUnwrapsAnS3Error(t *testing.T) {
 func TestFailedDialKeepsTheConnectionsToOtherGateways(t *testing.T) {
 	running := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Header().Set("X-Client", r.RemoteAddr) }))
 	defer running.Close()
-	httpClient := &http.Client{Transport: gatewayTransport{client.NewTransport()}}
+	httpClient := &http.Client{Transport: gatewayTransport{Transport: client.NewTransport()}}
 	defer httpClient.CloseIdleConnections()
 	getClientAddress := func() string {
 		response, err := httpClient.Head(running.URL)

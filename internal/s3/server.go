@@ -137,7 +137,7 @@ func Serve(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
-	cluster, err := newGateways(config.Gateway, config.Logger)
+	cluster, err := newGateways(config.Gateway, config.Logger, config.Catalog.RecordGatewayTime)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/gofiber/fiber/v3"
+
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 // requireVerifiedCatalog follows handleRequest. It refuses a request unless the catalog is verified within readRetryBudget.
@@ -21,11 +23,21 @@ func (b *backend) requireVerifiedCatalog(ctx fiber.Ctx) error {
 	}
 }
 
-// startTasksOnceVerified keeps the outbox and the garbage of an outdated catalog from changing the cluster.
+// startTasksOnceVerified keeps the outbox and the garbage of an outdated catalog from changing the cluster. The tasks also need
+// a reading of a gateway's clock, since the instance's may be wrong from the start.
 func (b *backend) startTasksOnceVerified() {
 	select {
 	case <-b.CatalogVerified:
-		b.startTasks()
 	case <-b.ctx.Done():
+		return
+	}
+	for !b.gateways.updateClock(b.ctx) {
+		if !wait.Sleep(b.ctx, cleanupInterval) {
+			return
+		}
+	}
+	b.startTasks()
+	for wait.Sleep(b.ctx, clockUpdateInterval) {
+		b.gateways.updateClock(b.ctx)
 	}
 }

@@ -29,10 +29,12 @@ type queuedWrite struct {
 	hasSequence, hasLeft chan struct{}
 }
 
-// isQueued reports whether r may be a PutObject, CopyObject or DeleteObject.
+// isQueued reports whether r may be a PutObject, CopyObject or DeleteObject. It excludes rclone, which reads a key's metadata
+// after its write, and deletes the object as corrupt if a write that has waited for it has just replaced that.
 func (r *request) isQueued() bool {
 	query := r.Request().URI().QueryArgs()
-	return (r.Method() == http.MethodPut || r.Method() == http.MethodDelete) && !query.Has("uploadId") && !query.Has("acl")
+	return (r.Method() == http.MethodPut || r.Method() == http.MethodDelete) && !query.Has("uploadId") && !query.Has("acl") &&
+		!strings.HasPrefix(r.Get("User-Agent"), "rclone/")
 }
 
 // addWrite must precede the issue of the write's sequence, so that each write with a higher one finds it.

@@ -1,11 +1,14 @@
 package s3
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/gofiber/fiber/v3"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,4 +52,20 @@ func TestStalledWriteDelaysOnlyItsKeyUntilItsDeadline(t *testing.T) {
 		require.Equal(t, maxQueueDelay, runWrite("/bucket/key", 3))
 		require.Equal(t, maxQueueDelay, runWrite("/bucket/key", 4))
 	})
+}
+
+func TestNoWriteWaitsForOneOfRclone(t *testing.T) {
+	app, isQueued := fiber.New(), make(chan bool, 1)
+	app.Use(func(ctx fiber.Ctx) error {
+		isQueued <- (&request{Ctx: ctx}).isQueued()
+		return nil
+	})
+	for userAgent, expected := range map[string]bool{"rclone/v1.60.1": false, "Boto3/1.43.11": true} {
+		upload := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/bucket/key", nil)
+		upload.Header.Set("User-Agent", userAgent)
+		response, err := app.Test(upload, fiber.TestConfig{Timeout: time.Minute})
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, <-isQueued, userAgent)
+	}
 }

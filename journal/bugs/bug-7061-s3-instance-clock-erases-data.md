@@ -6,4 +6,4 @@
 - **Cause:** Deadlines and dates came from the instance's clock alone.
 - **Fix:** A lifetime starts at the later of the instance's and PostgreSQL's time, and ends by the earlier. Dates are PostgreSQL's, and never below that of the replaced object.
 - **Test:** `TestInstanceWithAWrongClockErasesNothing`, `TestReplacementIsNeverOlderThanItsPredecessor`.
-- **Cost and limit:** One query per second. SQLite shares the instance's clock, so there one wrong clock still ends these lifetimes.
+- **Cost and limit:** One query per second. SQLite shares the instance's clock, which was bug 7554.

@@ -5,4 +5,4 @@
 - **Cause:** The settings were made once for each connection, and `remote_apply` was not pinned.
 - **Fix:** The first statement of each transaction repeats them.
 - **Test:** `TestTransactionNeedsNoSettingOfItsSession`.
-- **Cost and limit:** No further round trip. The wait for the replicas after a recovery is still once per connection, which a pooler may keep across that recovery.
+- **Cost and limit:** No further round trip. The wait for the replicas after a recovery was still once per connection, which was bug 7553.

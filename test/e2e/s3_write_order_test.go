@@ -101,7 +101,7 @@ func TestS3WriteThatArrivesAfterALaterOneOfItsAccessKeyIsRefused(t *testing.T) {
 	}
 	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key").requireStatus(t, http.StatusServiceUnavailable)
 	sendDated(-5*time.Minute, http.MethodDelete, "/bucket/key").requireStatus(t, http.StatusServiceUnavailable)
-	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key?acl", "X-Amz-Acl", "public-read").requireStatus(t, http.StatusServiceUnavailable)
+	sendDated(-5*time.Minute, http.MethodPut, "/bucket/key?acl", "X-Amz-Acl", "public-read").requireStatus(t, http.StatusConflict)
 	requireUnchanged()
 	// A fast clock locks nobody out, and the dates of another access key are not compared.
 	sendDated(5*time.Minute, http.MethodPut, "/bucket/key").requireStatus(t, http.StatusOK)

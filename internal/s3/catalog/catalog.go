@@ -42,6 +42,8 @@ type Catalog struct {
 	groupCommitter *groupCommitter
 	// sessionLockID is the first key of the advisory locks that count the PostgreSQL transactions of writer.
 	sessionLockID int32
+	// isPooled is set once a connection of reader has turned out to end at a pooler.
+	isPooled atomic.Bool
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
 	id         string
@@ -49,6 +51,7 @@ type Catalog struct {
 	lastSequence  int64
 	sequenceMutex sync.Mutex
 	clock         atomic.Pointer[clockReading]
+	gatewayClock  atomic.Pointer[clockReading]
 	writeCount    atomic.Int64
 	eraSource     atomic.Pointer[func() uint32]
 }
@@ -110,7 +113,7 @@ func (c *Catalog) openPostgres(location string) error {
 		return err
 	}
 	c.sessionLockID, config.OnNotice = rand.Int32(), recordWarning
-	c.reader = openPostgresPool(config, waitForRecoveredCommits)
+	c.reader = openPostgresPool(config, c.prepareReadingSession)
 	c.writer = openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
 	return nil
 }

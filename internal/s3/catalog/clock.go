@@ -7,19 +7,23 @@ import (
 )
 
 // All instances share the clock of the catalog's machine, so it orders and dates writes. A deletion needs the agreement of the
-// instance's clock, so that one wrong clock erases nothing.
+// instance's clock, so that one wrong clock erases nothing. SQLite has the instance's clock, so a gateway's is the second one there.
 
 const (
 	// clockStepTolerance exceeds the resolution of SQLite's clock.
 	clockStepTolerance = 10 * time.Millisecond
 	// clockDriftDivisor bounds the relative drift of two clocks, while NTP slews both.
 	clockDriftDivisor = 500
+	// gatewayClockTolerance exceeds the resolution and the usual age of a response's Date header.
+	gatewayClockTolerance = time.Minute
 )
 
 var errMissingState = errors.New("the table catalog_state is empty")
 
-// clockReading is a time of the catalog's clock, and the monotonic time at which this instance received it.
-type clockReading struct{ catalogTime, receivedAt time.Time }
+// clockReading is a time of another machine's clock, and the monotonic time at which this instance received it.
+type clockReading struct{ remoteTime, receivedAt time.Time }
+
+func (r *clockReading) getTime() time.Time { return r.remoteTime.Add(time.Since(r.receivedAt)) }
 
 // getClockExpression returns the SQL for the catalog's clock in Unix microseconds.
 func (c *Catalog) getClockExpression() string {
@@ -55,19 +59,32 @@ func (c *Catalog) UpdateClock(ctx context.Context) error {
 // GetTime returns the catalog's time, from the last reading.
 func (c *Catalog) GetTime() time.Time {
 	if reading := c.clock.Load(); c.isPostgres && reading != nil {
-		return reading.catalogTime.Add(time.Since(reading.receivedAt))
+		return reading.getTime()
 	}
 	return time.Now()
 }
 
-// GetEarliestTime returns the earlier of the catalog's and the instance's time, with which a deadline is compared.
-func (c *Catalog) GetEarliestTime() time.Time {
-	return time.UnixMicro(min(c.GetTime().UnixMicro(), time.Now().UnixMicro()))
+// RecordGatewayTime takes the Date of a gateway's response that has just arrived.
+func (c *Catalog) RecordGatewayTime(date time.Time) {
+	c.gatewayClock.Store(&clockReading{date, time.Now()})
 }
 
-// GetLatestTime returns the later of the catalog's and the instance's time, from which a lifetime is counted.
+// getRemoteTime returns the time of the clock that checks the instance's. It adds tolerance to a gateway's.
+func (c *Catalog) getRemoteTime(tolerance time.Duration) time.Time {
+	if reading := c.gatewayClock.Load(); !c.isPostgres && reading != nil {
+		return reading.getTime().Add(tolerance)
+	}
+	return c.GetTime()
+}
+
+// GetEarliestTime returns the earlier of the remote and the instance's time, with which a deadline is compared.
+func (c *Catalog) GetEarliestTime() time.Time {
+	return time.UnixMicro(min(c.getRemoteTime(gatewayClockTolerance).UnixMicro(), time.Now().UnixMicro()))
+}
+
+// GetLatestTime returns the later of the remote and the instance's time, from which a lifetime is counted.
 func (c *Catalog) GetLatestTime() time.Time {
-	return time.UnixMicro(max(c.GetTime().UnixMicro(), time.Now().UnixMicro()))
+	return time.UnixMicro(max(c.getRemoteTime(-gatewayClockTolerance).UnixMicro(), time.Now().UnixMicro()))
 }
 
 // Arrival describes the start of a request.

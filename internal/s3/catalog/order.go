@@ -69,10 +69,14 @@ func (o Order) getDateDifference(last Order) int64 {
 	}
 	// Both dates have the same cap, in case the catalog's clock has stepped back.
 	difference := o.SignedAt - min(cmp.Or(last.SignedAt, time.UnixMicro(last.Sequence).Unix()), o.arrivedAt.Unix())
-	if max(difference, -difference) <= dateToleranceSeconds {
-		return 0
+	arrivalGap := time.Duration(o.Sequence-last.Sequence) * time.Microsecond
+	switch {
+	case max(difference, -difference) > dateToleranceSeconds:
+		return difference
+	case difference <= 0 && o.getLagSeconds() > dateToleranceSeconds && arrivalGap > dateToleranceSeconds*time.Second:
+		return -1 // No jitter explains that o arrives so long after last, without a later date.
 	}
-	return difference
+	return 0
 }
 
 // writeKind says how the result of a write depends on the key's object. The values are stored.
@@ -130,14 +134,17 @@ type writeAttempt struct {
 }
 
 // followsOtherWrite reports whether w depends on the state of its key at an earlier request, and last has changed that.
-func (w writeAttempt) followsOtherWrite(last orderedWrite, refused *invocationRecord) bool {
+// wasRefused means that an attempt was dated before a write of the key. It has preceded that write, unless hasClockOffset.
+func (w writeAttempt) followsOtherWrite(last orderedWrite, wasRefused, hasClockOffset bool) bool {
 	switch {
 	case w.baseSequence != nil && last.Sequence > *w.baseSequence:
 		return true
 	case !w.isPublication:
 		return false
-	case refused != nil:
-		return last.Sequence > refused.keySequence
+	case wasRefused:
+		return !hasClockOffset
+	case !w.Invocation.canRetry() && w.getDateDifference(last.Order) < 0:
+		return true // After ErrOvertaken, its client could repeat it as a new call.
 	}
 	// An earlier attempt that left no record may have preceded any recent write, except the one that created the key.
 	retryDuration := time.Duration(max(w.Invocation.Attempt, 1)-1) * maxRetryInterval
@@ -162,12 +169,13 @@ func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkip
 	if err != nil {
 		return false, err
 	}
-	if record != nil && record.provesClockOffset(write.Order, last) {
+	hasClockOffset := record != nil && record.provesClockOffset(write.Order, last)
+	if hasClockOffset {
 		write.SignedAt = write.arrivedAt.Unix()
 	}
 	isEarlier, dateDifference, lastKind := write.Sequence < last.Sequence, write.getDateDifference(last.Order), last.kind&^creationFlag
 	switch {
-	case write.followsOtherWrite(last, record):
+	case write.followsOtherWrite(last, record != nil, hasClockOffset):
 		return false, ErrObjectChanged // A retry could undo a withdrawal, or publish a replacement.
 	case isEarlier && dateDifference <= 0 && write.kind != dependentWrite && lastKind != dependentWrite && write.canSkip(lastKind):
 		isSkipped, err = true, t.requireReplication() // The success depends on the commit of last.

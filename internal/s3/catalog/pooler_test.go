@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,31 @@ func TestTransactionNeedsNoSettingOfItsSession(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// A pooler announces a process ID of its own, and keeps its clients' connections during a recovery of the server.
+func TestReadBehindAPoolerWaitsForTheReplicasAfterARecovery(t *testing.T) {
+	t.Parallel()
+	location := catalogtest.StartPostgres(t, "fsync=on")
+	direct := openFixture(t, location)
+	_, err := direct.writer.Exec("CREATE FUNCTION public.pg_backend_pid() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+	require.NoError(t, err)
+	pooled, err := Open(t.Context(), location+"&search_path=public,pg_catalog")
+	require.NoError(t, err)
+	defer pooled.Close()
+	pooled.reader.SetMaxOpenConns(1)
+	_, err = pooled.FindObject(t.Context(), direct.bucket, "key")
+	require.NoError(t, err)
+
+	direct.disconnectStandby(t)
+	_, err = direct.writer.Exec("SET LOCAL synchronous_commit = local; UPDATE confirmed_recovery SET recovery_id = 'earlier'")
+	require.NoError(t, err)
+	_, err = pooled.FindObject(t.Context(), direct.bucket, "key")
+	require.True(t, IsUnavailable(err), "error %v, expected 503 without the replica", err)
+
+	direct.setStandby(t, "")
+	require.Eventually(t, func() bool {
+		_, err := pooled.FindObject(t.Context(), direct.bucket, "key")
+		return err == nil
+	}, time.Minute, 50*time.Millisecond)
 }

@@ -25,6 +25,8 @@ const (
 type querier interface {
 	limitQuery(ctx context.Context) (context.Context, context.CancelFunc)
 	runQuery(ctx context.Context, query string, arguments []any) (*sql.Rows, error)
+	// confirmQuery fails if a failover could undo what the preceding query has returned.
+	confirmQuery(ctx context.Context) error
 }
 
 // row lists the destinations of its columns, which are also the arguments that insert it.
@@ -103,7 +105,12 @@ func queryRows[T any, P row[T]](
 			return nil, fmt.Errorf("read a row of the catalog: %w", err)
 		}
 	}
-	return results, rows.Err()
+	if err := rows.Err(); err != nil {
+		return nil, err
+	} else if err := source.confirmQuery(ctx); err != nil {
+		return nil, err
+	}
+	return results, nil
 }
 
 // queryRow returns the first row, or nil and missing if there is none.

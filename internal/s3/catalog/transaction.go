@@ -42,6 +42,9 @@ func (t *transaction) runQuery(ctx context.Context, query string, arguments []an
 	return t.inner.QueryContext(ctx, query, arguments...)
 }
 
+// confirmQuery leaves the wait for the replicas to the commit.
+func (*transaction) confirmQuery(context.Context) error { return nil }
+
 // countChanges runs statement and returns the number of rows that it changed.
 func (t *transaction) countChanges(statement string, arguments ...any) (int64, error) {
 	result, err := t.inner.ExecContext(t.ctx, statement, encodeArguments(arguments)...)

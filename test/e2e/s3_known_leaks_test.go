@@ -1,0 +1,90 @@
+package e2e_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
+)
+
+// signedURLSetup has the empty bucket b, and a gateway without a cache, which learns of a deletion at once.
+type signedURLSetup struct {
+	cluster *localCluster
+	server  *s3Server
+	b       s3Bucket
+	// readContent requests the blob with the content "content", with a signed token.
+	readContent func() httpResponse
+}
+
+func startSignedURLSetup(t *testing.T) signedURLSetup {
+	skipWithoutPyJWT(t)
+	c := startCluster(t, t.TempDir(), append([]string{"--edges=1", "--cache-bytes=0"}, smallClusterFlags...)...)
+	server := startS3Server(t, c, c.Gateways[0].URL, catalogtest.NewSQLiteLocation(t), "--retention=1h")
+	id := computeID([]byte("content"))
+	token := c.addIssuer(t, "EdDSA").signToken(t, "alice", "read", map[string]any{"blob": id})
+	b := createS3Bucket(t, server.url, server.createKey(t, c.createToken(t, "alice", "--allow-delete")), "bucket", "")
+	return signedURLSetup{c, server, b, func() httpResponse {
+		return newGatewayClient(c.Gateways[0].URL, token).sendRequest(t, http.MethodGet, "/v1/blobs/"+id, nil)
+	}}
+}
+
+func (s signedURLSetup) putReadableObject(t *testing.T) {
+	waitUntil(t, func(collect *assert.CollectT) {
+		require.NoError(collect, s.b.putObject("key", []byte("content")))
+		s.readContent().requireStatus(collect, http.StatusOK)
+	})
+}
+
+func TestS3SignedURLEndsWithTheDeletion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 7555)
+	s := startSignedURLSetup(t)
+	s.putReadableObject(t)
+	require.NoError(t, s.b.deleteObject("key"))
+	s.readContent().requireStatus(t, http.StatusNotFound)
+}
+
+func TestS3SignedURLDoesNotReadAnOrphan(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 7556)
+	s := startSignedURLSetup(t)
+	backupPath := s.server.writeBackup(t)
+	s.putReadableObject(t)
+	s.server.restoreBackup(t, s.cluster, backupPath)
+	s.server.waitUntilCollected(t)
+	s.readContent().requireStatus(t, http.StatusNotFound)
+}
+
+// The end of the checkpoint stands for the promoted replica's instances, which may have withdrawn the object.
+func TestS3FormerPrimaryServesNothingAfterAPromotion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 7557)
+	s := startPostgresSetup(t)
+	require.NoError(t, createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read").putObject("key", []byte("content")))
+	s.server.stopAfterCheckpoint(t)
+	s.server.startProcess(t)
+	primary, err := catalog.Open(t.Context(), s.location)
+	require.NoError(t, err)
+	defer primary.Close()
+	readObject := func(t require.TestingT) httpResponse {
+		return newGatewayClient(s.server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil)
+	}
+	waitUntil(t, func(c *assert.CollectT) { readObject(c).requireStatus(c, http.StatusOK) })
+	s.disconnectStandby(t)
+	checkpoint, err := primary.GetCheckpoint(t.Context())
+	require.NoError(t, err)
+	service, err := client.New(client.Config{URL: s.Gateways[0].URL, Token: s.createToken(t, "promoted", "--s3-service")})
+	require.NoError(t, err)
+	defer service.Close()
+	reference := checkpoint.GetReference()
+	waitUntil(t, func(c *assert.CollectT) {
+		require.NoError(c, service.ForOwner(reference.Owner).Delete(t.Context(), reference.BlobID, client.WithReference(reference.Name)))
+	})
+	readObject(t).requireStatus(t, http.StatusServiceUnavailable)
+}
