@@ -41,6 +41,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) observeResponse(operation string, w *responseWriter) {
 	m.requests.WithLabelValues(operation, strconv.Itoa(w.status)).Inc()
 	m.sentBytes.Add(float64(w.sentBytes))
+	if operation == "read" && w.edgeID != "" {
+		operation = "edge_read" // The edge has the latency of that read's client, which a sum must count once.
+	}
 	if w.status < 400 {
 		m.latency.WithLabelValues(operation).Observe(w.statusTime.Sub(w.startTime).Seconds())
 	}

@@ -23,7 +23,8 @@ func TestStatusPageCountsTheReadsOfEdges(t *testing.T) {
 		require.NoError(collect, json.Unmarshal(page.sendRequest(collect, http.MethodGet, "/status.json", nil).body, &live))
 		return live.ReadsPerSecond
 	}
-	for _, reader := range []gatewayClient{c.getGateway(0), c.getEdge()} {
+	// The second reads through the edge are hits, which no gateway sees.
+	for _, reader := range []gatewayClient{c.getGateway(0), c.getEdge(), c.getEdge()} {
 		waitUntil(t, func(collect *assert.CollectT) {
 			reader.checkBlobs(collect, saved)
 			require.Positive(collect, getReadRate(collect))
