@@ -31,7 +31,7 @@ func (c *Client) getSiteVisibility(ctx context.Context, id ID) (Visibility, erro
 }
 
 // checkDefaultVisibility returns ErrVisibilityRequired if the caller holds one of files privately, and another would get a new,
-// public reference. The gateway applies its default to each file alone. The result is a copy of files with contentID and isAbsent.
+// public reference. The gateway applies its default to each file alone. The result is a copy of files with isAbsent and contentID.
 func (c *Client) checkDefaultVisibility(ctx context.Context, files []File, parallelism int, reference string) ([]File, error) {
 	files = slices.Clone(files)
 	var privatePath, newPath atomic.Pointer[string]
@@ -55,6 +55,12 @@ func (c *Client) checkDefaultVisibility(ctx context.Context, files []File, paral
 		}
 		return nil
 	})
+	// Beside a private file, only the content that was checked may be stored. Otherwise a new file, such as a log, may still change.
+	for index := range files {
+		if privatePath.Load() == nil && files[index].isAbsent {
+			files[index].contentID = nil
+		}
+	}
 	return files, err
 }
 
@@ -72,9 +78,14 @@ func (c *Client) classifyFile(ctx context.Context, file *File, reference string)
 	}
 	// Anybody's public reference hides the caller's private one from Stat.
 	certificate, err := c.GetCertificate(ctx, *file.contentID, WithReference(reference))
-	if errors.Is(err, ErrNotFound) {
-		return info != nil && info.Visibility == Private, true, nil
-	} else if err != nil {
+	switch {
+	case errors.Is(err, ErrNotFound) && info == nil:
+		return false, false, fmt.Errorf("%q may be stored privately, which a token without the scope read cannot check: %w", file.Path, ErrVisibilityRequired)
+	case errors.Is(err, ErrNotFound):
+		return info.Visibility == Private, true, nil
+	case errors.Is(err, ErrBlocked):
+		return false, false, nil
+	case err != nil:
 		return false, false, err
 	}
 	return certificate.Visibility == Private, false, nil

@@ -56,7 +56,7 @@ func (f *File) computeContentID(ctx context.Context) error {
 // A failure does not stop the others; ending the iteration does. Progress covers all files together.
 // An upload that times out is repeated once another has finished, since together they may have saturated the link.
 // Without WithVisibility, it hashes several files before it stores any. If the caller holds one privately and another would become
-// public, all fail with ErrVisibilityRequired.
+// public, or if a token that may not read has a new file, all fail with ErrVisibilityRequired.
 func (c *Client) PutFiles(ctx context.Context, files []File, parallelism int, list ...Option) iter.Seq[File] {
 	return func(yield func(File) bool) {
 		files := files

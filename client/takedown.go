@@ -64,13 +64,18 @@ func (c *Client) DeleteOwnerReference(ctx context.Context, id ID, owner, name st
 // DeleteAll deletes the references of every owner. The token needs the right to delete all.
 //
 // If id is a site, it first deletes that site's references to its files. It returns ErrManifestUnreadable if it cannot: it then
-// deletes nothing of a blocked site, and only the manifest of another owner's private one.
+// deletes nothing of a blocked site, and only the manifest of another owner's private one. It returns ErrNotFound if id had no
+// reference, since nothing then shows whether id was a site whose files remain.
 func (c *Client) DeleteAll(ctx context.Context, id ID) error {
 	references, err := c.ListBlobReferences(ctx, id)
 	if err != nil {
 		return err
 	}
-	return c.takeDownBlob(ctx, id, references, func() error { return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{}) })
+	err = c.takeDownBlob(ctx, id, references, func() error { return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{}) })
+	if err == nil && len(references) == 0 {
+		return fmt.Errorf("%w: %s is already deleted or expired; if it was a site, its files may remain", ErrNotFound, id)
+	}
+	return err
 }
 
 // takeDownBlob deletes the files of the sites among references, which are those of id, and then calls deleteReferences.

@@ -2,42 +2,52 @@ package simulation
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/blob"
-	"github.com/vanterra/gimbal/internal/wire"
+	"github.com/vanterra/gimbal/internal/lab/history"
 )
 
-// Bug 7260.
-func TestUploadThatOutlastsErasIsSentOnce(t *testing.T) {
-	if testing.Short() {
-		t.Skip("stores 160 MiB")
-	}
-	runFloorScript(t, func(t *testing.T, s script) {
-		layout := blob.Layout{Params: s.getLatestCommittee().Params}
-		for layout.GetGroupCount() < 40 {
-			layout.Size += blob.MinStripeSize
-		}
-		var callCount atomic.Int64
-		s.setFilter(func(m message, replaced <-chan struct{}) bool {
-			if m.method == wire.MethodStore || m.method == wire.MethodVerifyPairs {
-				callCount.Add(1)
-				select {
-				case <-time.After(4 * time.Second):
-				case <-replaced:
-				}
-			}
-			return true
-		})
-		b, firstEra := s.newBlob(int(layout.Size)), s.getLatestCommittee().Era.GetBase().GetEra()
-		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 0))
-		require.GreaterOrEqual(t, getLastCertified(b).GetRank().GetEra(), firstEra+2)
-		s.clearFilter()
-		require.Less(t, int(callCount.Load()), (layout.ShardCount+2)*layout.GetGroupCount())
-		s.finishScript(b)
+func TestSlowUploadFinishesBesideSteadyDeletions(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		defer s.startSteadyDeletions(b)()
+		require.Equal(t, http.StatusCreated, s.writer.sendWithReservations(b, newUpload("", 0), 6*time.Second))
 	})
+}
+
+func TestUploadThatOutlastsItsReservationsHasNoEffectUntilTheDeletionsStop(t *testing.T) {
+	const requestDelay = 12 * time.Second
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlob(0)
+		stopDeletions := s.startSteadyDeletions(b)
+		defer stopDeletions()
+		status := s.writer.sendOperationWith(b, newUpload("", 0), func(newRequest func() *http.Request) (int, *httptest.ResponseRecorder) {
+			status, _ := s.writer.serveWithReservations(newRequest, requestDelay)
+			require.Equal(t, http.StatusPreconditionRequired, status)
+			stopDeletions()
+			require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
+			return s.writer.serveWithReservations(newRequest, requestDelay)
+		})
+		require.Equal(t, http.StatusCreated, status)
+	})
+}
+
+// startSteadyDeletions deletes b now, and every 500 ms until stopDeletions is called.
+func (s script) startSteadyDeletions(b *blobHistory) (stopDeletions func()) {
+	require.Equal(s.t, http.StatusNoContent, s.writer.deleteBlob(b))
+	var isStopped atomic.Bool
+	s.tasks.Go(func() {
+		for ; !isStopped.Load(); time.Sleep(500 * time.Millisecond) {
+			s.writer.sendOperation(b, history.Operation{Kind: history.Delete, Owner: admin})
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		s.tasks.Wait()
+	}
 }

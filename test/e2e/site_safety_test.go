@@ -115,9 +115,7 @@ func TestTakedownOfASiteDeletesItsFilesOrFails(t *testing.T) {
 
 	id = putSite(creator, "illegal", "public")
 	putSite(pirate, "illegal", "private")
-	for range 2 {
-		operator.requireSuccess(t, "delete", id, "--all", "--force")
-	}
+	operator.requireSuccess(t, "delete", id, "--all", "--force")
 	require.Empty(t, operator.requireSuccess(t, "references", computeID([]byte("illegal"))))
 
 	id = putSite(pirate, "blocked", "public")

@@ -14,7 +14,14 @@ import {
   type StoredSite,
   visitEntries,
 } from "./site.js";
-import { addReference, computeBlobId, type StoredBlob, type UploadOptions, uploadContent } from "./upload.js";
+import {
+  addReference,
+  computeBlobId,
+  extendReference,
+  type StoredBlob,
+  type UploadOptions,
+  uploadContent,
+} from "./upload.js";
 
 export type { Progress };
 
@@ -122,7 +129,8 @@ export class GimbalClient {
         addedMs += Math.max(expiryMs - fileExpiryMs, addedMs)
       ) {
         const ttl = stored.expiresAt ? `${Math.max(expiryMs - Date.now(), 0) + addedMs}ms` : "none";
-        fileExpiryMs = await this.#storeFile(entry, { ...settings, ttl });
+        const extended = await extendReference(this.getUrl(entry.id), { ...settings, ttl });
+        fileExpiryMs = extended ? getExpiryMs(extended) : await this.#storeFile(entry, { ...settings, ttl });
       }
     });
     return { ...stored, skippedPaths };

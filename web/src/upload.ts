@@ -56,18 +56,31 @@ function formatQuery({ ttl, reference, visibility }: UploadOptions): URLSearchPa
 }
 
 /** Resolves to the reference that the blob at `blobUrl` got without an upload, if any. An upload may follow any failure. */
-export async function addReference(
-  blobUrl: string,
-  options: UploadOptions & { stallTimeoutMs: number },
+export function addReference(blobUrl: string, options: ReferenceSettings): Promise<StoredBlob | undefined> {
+  return postReference(`${blobUrl}/references?${formatQuery(options)}`, 201, options, { "X-Verify-Slivers": "true" });
+}
+
+/** Like `addReference`, but only for a live reference. The token needs no right to read. */
+export function extendReference(blobUrl: string, options: ReferenceSettings): Promise<StoredBlob | undefined> {
+  return postReference(`${blobUrl}/extend?${formatQuery({ ...options, visibility: undefined })}`, 200, options);
+}
+
+type ReferenceSettings = UploadOptions & { stallTimeoutMs: number };
+
+async function postReference(
+  url: string,
+  expectedStatus: number,
+  options: ReferenceSettings,
+  headers: Record<string, string> = {},
 ): Promise<StoredBlob | undefined> {
   const controller = new AbortController();
   const timer = startTimer(() => controller.abort(), options.stallTimeoutMs);
-  const stored = await fetch(`${blobUrl}/references?${formatQuery(options)}`, {
+  const stored = await fetch(url, {
     method: "POST",
-    headers: { Authorization: `Bearer ${options.token}`, "X-Verify-Slivers": "true" },
+    headers: { Authorization: `Bearer ${options.token}`, ...headers },
     signal: AbortSignal.any([controller.signal, options.signal ?? controller.signal]),
   })
-    .then(async (response) => (response.status === 201 ? parseStoredBlob(await response.json()) : undefined))
+    .then(async (response) => (response.status === expectedStatus ? parseStoredBlob(await response.json()) : undefined))
     .catch(() => undefined);
   clearTimeout(timer);
   return stored;

@@ -1,5 +1,5 @@
 import { execFile, spawn } from "node:child_process";
-import { generateKeyPairSync } from "node:crypto";
+import { createPublicKey, generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -248,6 +248,44 @@ test("the browser omits hidden files, and lets no file expire before its site", 
   expect((await putPaths("10m")).expiresAt).toEqual(expiresAt);
   expect(await getFileExpiryMs()).toBeGreaterThanOrEqual(Number(expiresAt));
   expect((await putPaths("10m", true)).skippedPaths).toEqual([]);
+});
+
+// Bug 7583.
+test("a token that may not read renews a site's file without another upload", async () => {
+  const origin = await startSite();
+  onTestFinished(() => origin.stop());
+  const page = await openPage(origin.url);
+  const { privateKey } = generateKeyPairSync("ed25519");
+  const publicKeyPath = join(directory, "uploads.pub");
+  await writeFile(publicKeyPath, createPublicKey(privateKey).export({ type: "spki", format: "pem" }));
+  await cluster.runCommand("issuer", "add", "uploads", "--public-key", publicKeyPath);
+  const claims = { iss: "uploads", sub: "ada", scope: "write delete", exp: Math.floor(Date.now() / 1000) + 600 };
+  const message = [{ alg: "EdDSA" }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"));
+  const token = [...message, sign(null, Buffer.from(message.join(".")), privateKey).toString("base64url")].join(".");
+  const headers = { Authorization: `Bearer ${token}` };
+  await vi.waitUntil(async () => (await fetch(`${cluster.url}/v1/token`, { headers })).ok, 60_000);
+  const putPage = (ttl: string) =>
+    page.evaluate(
+      ({ url, options }) =>
+        new gimbal.GimbalClient(url).putSite(new Map([["page", new Blob(["renewed"])]]), {
+          ...options,
+          visibility: "public",
+        }),
+      { url: cluster.url, options: { token, ttl } },
+    );
+  const { id, expiresAt } = await putPage("1h");
+  const manifest = await (await fetch(`${cluster.url}/v1/blobs/${id}`)).json();
+  const fileUrl = `${cluster.url}/v1/blobs/${manifest.files.page.blob_id}`;
+  expect((await fetch(`${fileUrl}?reference=site/${id}`, { method: "DELETE", headers })).status).toBe(204);
+
+  let uploadCount = 0;
+  page.on("response", (response) => {
+    uploadCount += Number(response.request().method() === "PUT" && response.url().startsWith(fileUrl) && response.ok());
+  });
+  await putPage("10m");
+  expect(uploadCount).toBe(1);
+  const certificate = await (await fetch(`${fileUrl}/certificate?reference=site/${id}`, { headers })).json();
+  expect(Date.parse(certificate.expires_at)).toBeGreaterThanOrEqual(Number(expiresAt));
 });
 
 test("in the example, a creator uploads a game, and a buyer's URL works from the launch time on", async () => {
