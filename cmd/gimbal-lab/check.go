@@ -115,6 +115,9 @@ func printCheckResult(result *chaos.Result) {
 		fmt.Printf("faults: %v\nmost failed shards in a partition: %d (f = %d)\n", result.FaultCounts, result.MaxFailedShardCount, result.MaxFaulty)
 		fmt.Printf("health verdicts that agreed with the clients: %v\n", result.VerdictCounts)
 		fmt.Printf("era of the tombstone floor: %d\n", result.FloorEra)
+		fmt.Printf("fills beside stale nodes: %v\n", result.StaleFillCounts)
+		fmt.Printf("requests %s after a block or revocation: %d; the last success began after %s\n",
+			history.PolicyDelay, verdict.WithdrawnRequestCount, verdict.LongestWithdrawal.Round(time.Millisecond))
 	}
 	fmt.Printf("blobs: %d (%d above 4 MiB)\nrequests: %d\n", result.BlobCount, result.LargeBlobCount, result.OperationCount)
 	fmt.Printf("certificates: %d (epochs %d to %d)\n", verdict.CertificateCount, verdict.FirstEpoch, verdict.LastEpoch)

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -28,18 +29,36 @@ func newCutKind(name string, role, peerRole identity.Role, isOutgoing bool) faul
 		if isOutgoing {
 			sources, targets = targets, sources
 		}
-		var dialers []network.Dialer
-		for _, source := range sources {
-			dialers = append(dialers, getDialer(source))
-		}
-		var listeners []netip.AddrPort
-		for _, target := range targets {
-			listeners = append(listeners, s.getListeners(target.Peer)...)
-		}
-		return s.lab.Network.SetFirewall(p.Peer.ID, dialers, listeners)
+		return s.setFirewall(p.Peer.ID, sources, targets)
 	}
-	heal := func(s *scheduler, p testbed.Process) error { return s.lab.Network.SetFirewall(p.Peer.ID, nil, nil) }
+	heal := func(s *scheduler, p testbed.Process) error { return s.setFirewall(p.Peer.ID, nil, nil) }
 	return faultKind{name, role, false, inject, heal}
+}
+
+// newPartitionKind returns the fault that stops every connection between a process and the others for which isUnreachable is true.
+func newPartitionKind(name string, role identity.Role, isUnreachable func(testbed.Process) bool) faultKind {
+	setFirewalls := func(s *scheduler, p testbed.Process, others []testbed.Process) error {
+		return errors.Join(s.setFirewall(p.Peer.ID, others, []testbed.Process{p}), s.setFirewall(p.Peer.ID+"-outgoing", []testbed.Process{p}, others))
+	}
+	inject := func(s *scheduler, p testbed.Process) error {
+		return setFirewalls(s, p, slices.DeleteFunc(slices.Clone(s.lab.Processes), func(other testbed.Process) bool {
+			return other.Peer == p.Peer || !isUnreachable(other)
+		}))
+	}
+	return faultKind{name, role, false, inject, func(s *scheduler, p testbed.Process) error { return setFirewalls(s, p, nil) }}
+}
+
+// setFirewall replaces the firewall of this name with one that stops the connections from sources to targets.
+func (s *scheduler) setFirewall(name string, sources, targets []testbed.Process) error {
+	var dialers []network.Dialer
+	for _, source := range sources {
+		dialers = append(dialers, getDialer(source))
+	}
+	var listeners []netip.AddrPort
+	for _, target := range targets {
+		listeners = append(listeners, s.getListeners(target.Peer)...)
+	}
+	return s.lab.Network.SetFirewall(name, dialers, listeners)
 }
 
 func getDialer(p testbed.Process) network.Dialer {
@@ -54,6 +73,8 @@ func (s *scheduler) getListeners(peer identity.Peer) []netip.AddrPort {
 	switch index, spec := getProcessIndex(peer), s.lab.Cluster.Spec; peer.Role {
 	case identity.RoleGateway:
 		return []netip.AddrPort{getFillAddress(peer)}
+	case identity.RoleEdge:
+		return nil
 	case identity.RoleController:
 		controller := spec.Controllers[index]
 		return []netip.AddrPort{netip.MustParseAddrPort(controller.Address), netip.MustParseAddrPort(controller.PeerAddress)}

@@ -25,8 +25,7 @@ func (s *scheduler) newProbeBlobs() [][]byte {
 	contents := make([][]byte, params.PartitionCount)
 	for partition := range contents {
 		for contents[partition] == nil || params.GetPartition(blob.ID(blob.Sum(contents[partition]))) != partition {
-			s.probeCount++
-			contents[partition] = s.workload.generateContent(testBlob{index: -s.probeCount, size: probeSize})
+			contents[partition] = s.newProbeContent(probeSize)
 		}
 	}
 	return contents

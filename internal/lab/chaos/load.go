@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
 )
 
@@ -185,8 +186,8 @@ func (w *workload) writeBlob(ctx context.Context, random *rand.Rand, kind histor
 	w.sendRequest(ctx, operation, w.generateContent(b), nil)
 }
 
-// verifyService requires of each gateway that it stores a new blob, and answers reads of that blob
-// and of up to sampleSize random others.
+// verifyService requires of each gateway that it stores a new blob, extends and deletes another, and answers
+// reads of these and of up to sampleSize random others.
 func (w *workload) verifyService(ctx context.Context, random *rand.Rand, sampleSize int) {
 	blobs, _ := w.getBlobs()
 	blobs = slices.Clone(blobs)
@@ -196,9 +197,40 @@ func (w *workload) verifyService(ctx context.Context, random *rand.Rand, sampleS
 		b := w.addBlob(drawSmallSize(random))
 		put := history.Operation{Kind: history.Put, Owner: w.owners[0], Gateway: gateway}
 		w.sendUntilAnswered(ctx, put, w.generateContent(b), nil)
-		blobs = append(blobs, b)
+		deleted := w.addBlob(drawSmallSize(random))
+		put.TTL = longTTL
+		extension, deletion := put, put
+		extension.Kind, extension.TTL = history.Extend, 2*longTTL
+		deletion.Kind, deletion.TTL = history.Delete, 0
+		for _, operation := range []history.Operation{put, extension, deletion} {
+			if w.sendUntilAnswered(ctx, operation, w.generateContent(deleted), nil).IsUnknown() {
+				break
+			}
+		}
+		blobs = append(blobs, b, deleted)
 	}
 	w.readBlobs(ctx, blobs)
+}
+
+// repeatFailedDeletions requires a definite answer to each deletion of a reference that has failed. A 404 shows that
+// the nodes have lost the reference, which the failed deletion would otherwise explain.
+func (w *workload) repeatFailedDeletions(ctx context.Context, blobs []testBlob) {
+	failedByBlobID := map[string][]history.Operation{}
+	w.recorder.mutex.Lock()
+	for _, o := range w.operations {
+		if o.Kind == history.Delete && o.IsUnknown() && !o.IsUnsent {
+			failedByBlobID[o.BlobID] = append(failedByBlobID[o.BlobID], history.Operation{Kind: o.Kind, Owner: o.Owner, Reference: o.Reference, Gateway: o.Gateway})
+		}
+	}
+	w.recorder.mutex.Unlock()
+	for _, b := range blobs {
+		content := w.generateContent(b)
+		for _, deletion := range failedByBlobID[blob.ID(blob.Sum(content)).String()] {
+			if w.sendUntilAnswered(ctx, deletion, content, nil).IsUnknown() {
+				return
+			}
+		}
+	}
 }
 
 // readBlobs reads each blob through each gateway, and with each token and none. It ends early once a

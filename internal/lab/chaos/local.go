@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"github.com/vanterra/gimbal/internal/cluster"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/health"
+	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/lab/network"
 	"github.com/vanterra/gimbal/internal/lab/testbed"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -50,8 +52,13 @@ func RunLocal(ctx context.Context, options Options) (*Result, error) {
 			return nil, errors.Join(err, lab.Kill())
 		}
 		w := &workload{LoadOptions: options.LoadOptions, recorder: newRecorder(remote)}
-		result := &Result{FaultCounts: map[string]int{}, VerdictCounts: map[health.State]int{}, MaxFaulty: params.GetMaxFaulty()}
-		s := &scheduler{Options: options, lab: lab, workload: w, directory: directory, random: rand.New(rand.NewPCG(options.Seed, 0)), result: result}
+		result := &Result{
+			FaultCounts: map[string]int{}, StaleFillCounts: map[string]int{}, VerdictCounts: map[health.State]int{}, MaxFaulty: params.GetMaxFaulty(),
+		}
+		s := &scheduler{
+			Options: options, lab: lab, remote: remote, workload: w, directory: directory, random: rand.New(rand.NewPCG(options.Seed, 0)), result: result,
+		}
+		w.environment = history.Environment{Retention: *cmp.Or(options.TombstoneRetention, new(control.DefaultTombstoneRetention)), HasFinalDeletions: true}
 		err = w.recordHistory(ctx, options, func() error {
 			if err := s.runFaults(ctx); err != nil {
 				return err

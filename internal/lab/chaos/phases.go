@@ -79,6 +79,11 @@ var phases = []phase{
 	newOutagePhase("half_disks_old", 50, (*scheduler).saveDisks, oldMount),
 	{name: "abandoned_writes", chooseFaults: chooseOneProcess("gateway_pause"), verify: (*scheduler).abandonWrites},
 	{name: "abandoned_edge_writes", chooseFaults: chooseOneProcess("edge_pause"), verify: (*scheduler).abandonWrites},
+	newStalePhase("stale_nodes"),
+	newPolicyPhase("block_in_pause", choosePausedGateways),
+	newPolicyPhase("block_in_partition", chooseMinority(false)),
+	newStalePhase("stale_nodes_without_controllers", "controller_kill"),
+	newPolicyPhase("block_in_partition_with_nodes", chooseMinority(true)),
 }
 
 // ListPhases returns the names of the phases.

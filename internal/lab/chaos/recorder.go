@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,11 +58,14 @@ type recorder struct {
 	owners     []string
 	clusterKey ed25519.PublicKey
 	transport  *http.Transport
+	// environment belongs to the goroutine that injects the faults.
+	environment history.Environment
 
-	mutex      sync.Mutex
-	operations []*history.Operation
-	stalls     []interval
-	err        error
+	mutex       sync.Mutex
+	credentials map[string]credential
+	operations  []*history.Operation
+	stalls      []interval
+	err         error
 }
 
 func newRecorder(remote Remote) *recorder {
@@ -69,7 +73,7 @@ func newRecorder(remote Remote) *recorder {
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 5}
 	dialer := &net.Dialer{KeepAliveConfig: keepAlive}
 	r := &recorder{
-		tokens: map[string]string{}, clusterKey: remote.ClusterKey,
+		tokens: map[string]string{}, credentials: map[string]credential{}, clusterKey: remote.ClusterKey,
 		transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 4 * readerCount},
 	}
 	for index, url := range remote.GatewayURLs {
@@ -142,7 +146,9 @@ func (r *recorder) probeGateway(ctx context.Context, gateway int) error {
 // sendRequest completes and records o. expected is the correct body of a read. The request goes to the
 // next gateway if its own is drained.
 func (r *recorder) sendRequest(ctx context.Context, o history.Operation, content, expected []byte) *history.Operation {
-	o.BlobID, o.BlobSize = blob.ID(blob.Sum(content)).String(), int64(len(content))
+	if o.BlobSize = int64(len(content)); o.BlobID == "" {
+		o.BlobID = blob.ID(blob.Sum(content)).String()
+	}
 	for !r.gateways[o.Gateway].service.TryRLock() {
 		o.Gateway = (o.Gateway + 1) % len(r.gateways)
 	}
@@ -153,14 +159,20 @@ func (r *recorder) sendRequest(ctx context.Context, o history.Operation, content
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var body []byte
-	request, err := o.NewRequest(ctx, r.gateways[o.Gateway].url, r.tokens[o.Owner], content)
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	token, err := r.getToken(&o)
+	if err != nil {
+		r.recordError(err)
+	}
+	request, err := o.NewRequest(ctx, r.gateways[o.Gateway].url, token, content)
 	o.Start = time.Now()
 	if err == nil {
 		body, o.LongestWait, err = r.fetchResponse(request, &o)
 	}
 	o.End = time.Now()
 	if err != nil {
-		o.Error, o.IsTimeout = err.Error(), errors.Is(err, context.DeadlineExceeded)
+		o.Error, o.IsTimeout, o.IsUnsent = err.Error(), errors.Is(err, context.DeadlineExceeded), !isConnected.Load()
 	}
 	if o.RecordBody(body, expected, r.clusterKey); o.Certificate != nil {
 		o.Certificate.Encoded = nil // A long run would keep gigabytes.

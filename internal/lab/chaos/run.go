@@ -60,6 +60,8 @@ type Result struct {
 	BlobCount, LargeBlobCount int
 	// The fields below are set only by RunLocal.
 	FaultCounts map[string]int
+	// StaleFillCounts counts the gateways' fills, by outcome, while nodes were stale.
+	StaleFillCounts map[string]int
 	// VerdictCounts counts the health verdicts that agreed with what clients got.
 	VerdictCounts map[health.State]int
 	// MaxFailedShardCount is the most failed shards that one partition had. Above MaxFaulty, the run
@@ -180,6 +182,7 @@ func (w *workload) recordHistory(ctx context.Context, options Options, runFaults
 	blobs, _ := w.getBlobs()
 	options.Logger.Info("reading every blob", "count", len(blobs))
 	w.verifyService(ctx, rand.New(rand.NewPCG(w.Seed, 0)), len(blobs))
+	w.repeatFailedDeletions(ctx, blobs)
 	return w.err
 }
 
@@ -201,9 +204,11 @@ func (w *workload) checkHistory(result *Result, faults []interval, directory str
 			}
 		}
 	}
-	result.Verdict, result.OperationCount = history.Check(w.operations), len(w.operations)
+	result.Verdict, result.OperationCount = w.environment.Check(w.operations), len(w.operations)
 	result.BlobCount, result.LargeBlobCount = len(w.blobs), len(w.largeBlobs)
-	encoded, err := json.Marshal(map[string]any{"operations": w.operations, "stalls": w.stalls, "faults": faults, "violations": result.Verdict.Violations})
+	encoded, err := json.Marshal(map[string]any{
+		"operations": w.operations, "commands": w.environment.Commands, "stalls": w.stalls, "faults": faults, "violations": result.Verdict.Violations,
+	})
 	err = errors.Join(err, os.WriteFile(filepath.Join(directory, "history.json"), encoded, 0o600))
 	if count := len(result.Verdict.Violations); count > 0 {
 		return errors.Join(err, fmt.Errorf("the history has %d violations", count))

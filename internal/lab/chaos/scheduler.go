@@ -49,6 +49,7 @@ type fault struct {
 type scheduler struct {
 	Options
 	lab       *testbed.Testbed
+	remote    Remote
 	workload  *workload
 	directory string
 	random    *rand.Rand

@@ -44,6 +44,9 @@ const (
 	ChangedVisibility   Rule = "changed_visibility"
 	MissingConflict     Rule = "missing_409"
 	FalseConflict       Rule = "false_409"
+	ServedAfterBlock    Rule = "served_after_block"
+	AcceptedAfterRevoke Rule = "accepted_after_revoke"
+	ForgottenReference  Rule = "forgotten_reference"
 )
 
 // Violation is an operation that breaks a rule. Cause is the earlier operation that it contradicts, if any.
@@ -70,12 +73,31 @@ type Verdict struct {
 	// The last are of blobs that only other owners may read.
 	DeletedReadCount, ExpiredReadCount, HiddenReadCount int
 	// PrivateReadCount counts the successful reads of blobs without a public reference.
-	PrivateReadCount                    int
+	PrivateReadCount int
+	// WithdrawnRequestCount counts the requests that a block or a revocation forbids, and LongestWithdrawal is
+	// the longest time from such a command to the start of a request that still succeeded.
+	WithdrawnRequestCount               int
+	LongestWithdrawal                   time.Duration
 	CertificateCount, UnknownWriteCount int
+
+	environment Environment
 }
 
 // Check applies every rule to operations, which may be in any order but must share one clock.
-func Check(operations []*Operation) Verdict {
+func Check(operations []*Operation) Verdict { return Environment{}.Check(operations) }
+
+// Environment is what the operator knows of a run. The zero value suits a cluster of any release and retention.
+type Environment struct {
+	// Commands has the operations of the kinds Block and Revoke.
+	Commands []*Operation
+	// Retention is the time for which the nodes remember a reference that has ended.
+	Retention time.Duration
+	// HasFinalDeletions means that a 404 is final even if its deletion is still running or has failed.
+	HasFinalDeletions bool
+}
+
+// Check is like the function Check, and also applies the rules that depend on e.
+func (e Environment) Check(operations []*Operation) Verdict {
 	byBlob, models := map[string][]*Operation{}, map[string]Model{}
 	for _, o := range operations {
 		byBlob[o.BlobID] = append(byBlob[o.BlobID], o)
@@ -85,7 +107,7 @@ func Check(operations []*Operation) Verdict {
 		models[id] = NewModel(operations)
 		notFoundReads[id] = slices.DeleteFunc(operations, func(o *Operation) bool { return !o.Kind.IsRead() || o.Status != http.StatusNotFound })
 	}
-	verdict := Verdict{FailedReadCounts: map[string]int{}}
+	verdict := Verdict{FailedReadCounts: map[string]int{}, environment: e}
 	for _, o := range operations {
 		verdict.checkOperation(o, models[o.BlobID], notFoundReads[o.BlobID])
 	}
@@ -102,6 +124,9 @@ func (m Model) CheckOperation(o *Operation, notFoundReads []*Operation) []Violat
 
 func (v *Verdict) checkOperation(o *Operation, m Model, notFoundReads []*Operation) {
 	v.checkStatus(o)
+	if v.checkCommands(o, m); o.isDenied() {
+		return
+	}
 	if o.Kind.IsRead() {
 		v.checkBody(o)
 		v.checkLatency(o)
@@ -119,6 +144,10 @@ func (v *Verdict) checkOperation(o *Operation, m Model, notFoundReads []*Operati
 			saving = m.findReadableWrite(o, o.End)
 		}
 		v.reportIf(saving != nil, FalseNotFound, o, saving)
+		if saving == nil {
+			forgotten := m.findForgottenWrite(w, v.environment.Retention)
+			v.reportIf(forgotten != nil, ForgottenReference, o, forgotten)
+		}
 	case o.Status == http.StatusConflict:
 		v.reportIf(o.Kind.IsCreation() && !m.mayConflict(w), FalseConflict, o, nil)
 	case !o.Kind.IsDeletion():
@@ -135,7 +164,8 @@ func (v *Verdict) reportIf(isViolated bool, rule Rule, operation, cause *Operati
 
 func (v *Verdict) checkStatus(o *Operation) {
 	isAllowed := slices.Contains([]int{0, o.GetSuccessStatus(), http.StatusServiceUnavailable}, o.Status) ||
-		o.Status == http.StatusNotFound && o.Kind != Put || o.Status == http.StatusConflict && o.Kind.IsCreation()
+		o.Status == http.StatusNotFound && o.Kind != Put || o.Status == http.StatusConflict && o.Kind.IsCreation() ||
+		v.environment.explainsDenial(o)
 	v.reportIf(!isAllowed, UnexpectedStatus, o, nil)
 	v.reportIf(o.Status == http.StatusServiceUnavailable && o.RetryAfter == "", MissingRetryAfter, o, nil)
 }
@@ -167,7 +197,7 @@ func (v *Verdict) checkRead(o *Operation, m Model, notFoundReads []*Operation) {
 		}
 		v.reportIf(o.Status == http.StatusNotFound, FalseNotFound, o, saving)
 		v.reportIf(o.IsLastAttempt && o.IsUnknown(), Unreadable, o, saving)
-	} else if !m.mayBeReadable(o.Owner, window) {
+	} else if !m.mayBeReadable(o, window) {
 		rule, count, deletion := ServedAfterExpiry, &v.ExpiredReadCount, m.findLastDeletion(window)
 		if m.mayHaveLiveReference(window) {
 			rule, count = ServedPrivate, &v.HiddenReadCount
@@ -178,11 +208,11 @@ func (v *Verdict) checkRead(o *Operation, m Model, notFoundReads []*Operation) {
 		v.reportIf(isServed, rule, o, deletion)
 		return
 	}
-	contradicted := m.findContradictedRead(o, notFoundReads)
+	contradicted := m.findContradictedRead(o, notFoundReads, v.environment)
 	v.reportIf(contradicted != nil, ServedAfterNotFound, o, contradicted)
-	if isServed && !m.mayBeReadable("", window) {
+	if isServed && !m.mayBeReadable(anonymousRead, window) {
 		v.PrivateReadCount++
-		v.reportIf(o.CacheControl != "private, no-store", CacheablePrivate, o, nil)
+		v.reportIf(!o.hasPrivateCacheControl(), CacheablePrivate, o, nil)
 	}
 }
 
@@ -215,6 +245,6 @@ func (v *Verdict) checkPrecondition(w *write, m Model) {
 	private := m.findPrivateContent(w)
 	v.reportIf(private != nil, MissingConflict, w.Operation, private)
 	if w.Kind == AddReference {
-		v.reportIf(!m.excludeWrite(w).mayBeReadable(w.Owner, newReadWindow(w.Operation)), ServedPrivate, w.Operation, nil)
+		v.reportIf(!m.excludeWrite(w).mayBeReadable(w.Operation, newReadWindow(w.Operation)), ServedPrivate, w.Operation, nil)
 	}
 }

@@ -26,6 +26,13 @@ const (
 	Revalidate   Kind = "revalidate"
 )
 
+// The operator's commands that withdraw access. A Block names a BlobID, and a Revoke a Credential. One that the
+// operator was told to be in force has the status 200.
+const (
+	Block  Kind = "block"
+	Revoke Kind = "revoke"
+)
+
 // IsRead reports whether the request changes nothing.
 func (k Kind) IsRead() bool { return k == Get || k == Head || k == Revalidate }
 
@@ -45,6 +52,11 @@ type Operation struct {
 	End      time.Time `json:"end"`
 	// Owner is the owner of the token. It is empty for a read without a token.
 	Owner string `json:"owner,omitempty"`
+	// Credential names the stored token or the issuer, unless the request has the owner's first token.
+	Credential string `json:"credential,omitempty"`
+	// Claim is what a signed token names, and SiteID the site through which the blob is read.
+	Claim  Claim  `json:"claim,omitempty"`
+	SiteID string `json:"site_id,omitempty"`
 	// Reference is the name of the reference, and IsPrivate the visibility that a creation requests.
 	Reference string `json:"reference,omitempty"`
 	IsPrivate bool   `json:"is_private,omitempty"`
@@ -64,12 +76,16 @@ type Operation struct {
 	Status       int    `json:"status"`
 	RetryAfter   string `json:"retry_after,omitempty"`
 	CacheControl string `json:"cache_control,omitempty"`
+	// ReferenceState is the header X-Reference-State of a Certify.
+	ReferenceState string `json:"reference_state,omitempty"`
 	// Code and Message come from the body of an error response.
 	Code    string `json:"code,omitempty"`
 	Message string `json:"message,omitempty"`
 	// Error is the transport error, before or within the body.
 	Error     string `json:"error,omitempty"`
 	IsTimeout bool   `json:"is_timeout,omitempty"`
+	// IsUnsent means that the client never had a connection for the request.
+	IsUnsent bool `json:"is_unsent,omitempty"`
 	// LongestWait is the longest time in which no byte of the response arrived.
 	LongestWait time.Duration `json:"longest_wait"`
 	// StallDuration is the part of the request in which the gateway or the client was not running.
@@ -131,7 +147,7 @@ func (o *Operation) HasSucceeded() bool { return o.hasSuccessStatus() && o.Error
 // IsUnknown reports whether the request has no definite answer. Such a write may take effect at any
 // time after its start, but is ordered before every successful write that starts after its end.
 func (o *Operation) IsUnknown() bool {
-	return !o.HasSucceeded() && o.Status != http.StatusNotFound && o.Status != http.StatusConflict
+	return !o.HasSucceeded() && o.Status != http.StatusNotFound && o.Status != http.StatusConflict && !o.isDenied()
 }
 
 // getFailureCause classifies a request that has not succeeded.

@@ -42,7 +42,7 @@ func NewModel(operations []*Operation) Model {
 		w.targets = m.resolveTargets(w)
 	}
 	for _, w := range m {
-		w.mayHaveEffect = w.HasSucceeded() || w.Kind != AddReference && w.IsUnknown()
+		w.mayHaveEffect = w.HasSucceeded() || w.Kind != AddReference && w.IsUnknown() && !w.IsUnsent
 	}
 	for _, w := range m {
 		w.keepsPrivate = w.OmitsVisibility && w.Status != 0 && m.findConflictingWrite(w) != nil
@@ -51,7 +51,7 @@ func NewModel(operations []*Operation) Model {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, w := range m {
-			if !w.mayHaveEffect && w.IsUnknown() && m.mayBeReadable(w.Owner, newReadWindow(w.Operation)) {
+			if !w.mayHaveEffect && w.IsUnknown() && !w.IsUnsent && m.mayBeReadable(w.Operation, newReadWindow(w.Operation)) {
 				w.mayHaveEffect, hasChanged = true, true
 			}
 		}
@@ -151,7 +151,7 @@ func (m Model) findSavingWrite(o *Operation, matches func(*write) bool) (found *
 // Either it precedes o, or another one guarantees that until it has ended.
 func (m Model) findReadableWrite(o *Operation, end time.Time) *Operation {
 	for _, w := range m {
-		if w.End.Before(end) && m.isLiveThrough(w, end, o) && (w.Owner == o.Owner || m.isPublic(w)) &&
+		if w.End.Before(end) && m.isLiveThrough(w, end, o) && (o.mayUse(reference{w.Owner, w.Reference}) || m.isPublic(w)) &&
 			(w.End.Before(o.Start) || m.findReadableWrite(o, w.End) != nil) {
 			return w.Operation
 		}
@@ -247,10 +247,10 @@ func (m Model) mayHaveLiveReference(span window) bool {
 	return m.hasReference(func(r reference) bool { return m.mayBeLive(r, span) })
 }
 
-// mayBeReadable reports whether owner, which is empty without a token, may be served in the window.
-func (m Model) mayBeReadable(owner string, span window) bool {
+// mayBeReadable reports whether the caller of o may be served in the window.
+func (m Model) mayBeReadable(o *Operation, span window) bool {
 	return m.hasReference(func(r reference) bool {
-		return r.owner == owner && m.mayBeLive(r, span) || m.mayBePublic(r, span)
+		return o.mayUse(r) && m.mayBeLive(r, span) || m.mayBePublic(r, span)
 	})
 }
 
@@ -285,7 +285,7 @@ func (m Model) mayConflict(w *write) bool {
 // own reference is not live, while its owner certainly reads the blob through another one and the public cannot.
 func (m Model) findPrivateContent(w *write) *Operation {
 	others, span := m.excludeWrite(w), newReadWindow(w.Operation)
-	if !w.OmitsVisibility || w.Format != 2 || !w.HasFormat3 || others.mayBeReadable("", span) || others.mayBeLive(reference{w.Owner, w.Reference}, span) {
+	if !w.OmitsVisibility || w.Format != 2 || !w.HasFormat3 || others.mayBeReadable(anonymousRead, span) || others.mayBeLive(reference{w.Owner, w.Reference}, span) {
 		return nil
 	}
 	return others.findSavingWrite(w.Operation, func(earlier *write) bool { return earlier.Owner == w.Owner })

@@ -40,6 +40,16 @@ func parseHistory(t *testing.T, text string) (operations []*Operation) {
 				setTTL(time.Duration(parseNumber(value)) * time.Second)(o)
 			case "end":
 				o.End = time.Unix(int64(parseNumber(value)), 0)
+			case "credential":
+				o.Credential = value
+			case "claim":
+				o.Claim = Claim(value)
+			case "site":
+				o.Claim, o.SiteID = ClaimsSite, value
+			case "state":
+				o.ReferenceState = value
+			case "unsent":
+				o.IsUnsent = true
 			case "permanent":
 				o.Certificate.ExpiresAt = nil
 			default:

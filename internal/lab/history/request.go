@@ -48,13 +48,20 @@ func (o *Operation) NewRequest(ctx context.Context, gatewayURL, token string, co
 	} else if o.Kind.IsCreation() && !o.OmitsVisibility {
 		query.Set("visibility", "public")
 	}
-	request, err := http.NewRequestWithContext(ctx, method, gatewayURL+"/v1/blobs"+path, body)
+	prefix := "/v1/blobs"
+	if o.SiteID != "" { // A site's file is named after its blob.
+		prefix, token = "/v1/signed/"+token+"/sites/"+o.SiteID, ""
+	}
+	request, err := http.NewRequestWithContext(ctx, method, gatewayURL+prefix+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.URL.RawQuery = query.Encode()
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if IsS3Reference(o.Reference) {
+		request.Header.Set("X-Owner", o.Owner)
 	}
 	if o.Range != "" {
 		request.Header.Set("Range", o.Range)
@@ -68,6 +75,7 @@ func (o *Operation) NewRequest(ctx context.Context, gatewayURL, token string, co
 // RecordHeader records the status and the header of the response.
 func (o *Operation) RecordHeader(status int, header http.Header) {
 	o.Status, o.RetryAfter, o.CacheControl = status, header.Get("Retry-After"), header.Get("Cache-Control")
+	o.ReferenceState = header.Get("X-Reference-State")
 }
 
 // RecordBody records as much of the response's body as arrived, after Status and Error are set.

@@ -80,6 +80,15 @@ func (t Target) FetchGauge(ctx context.Context, name string) (value float64) {
 	return value
 }
 
+// FetchCounter is like FetchGauge, for a counter.
+func (t Target) FetchCounter(ctx context.Context, name string) (value float64) {
+	page, _ := t.FetchPage(ctx, "/metrics?name[]="+name) // The page is empty after an error.
+	for _, metric := range parseMetrics(page)[name].GetMetric() {
+		value += metric.GetCounter().GetValue()
+	}
+	return value
+}
+
 // startScrapers reads each process's counterMetrics, at evenly staggered times.
 func (m *Monitor) startScrapers(ctx context.Context, scrapers *sync.WaitGroup) {
 	period := max(time.Second, time.Duration(len(m.Targets))*scrapeSpacing)

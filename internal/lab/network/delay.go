@@ -57,7 +57,7 @@ type delayedPacket struct {
 	sendTime time.Time
 }
 
-// AddDelayLine routes the packets of path through a TUN device, until Close. Call Isolate first.
+// AddDelayLine routes the packets of path through a TUN device, until RemoveDelayLines or Close. Call Isolate first.
 func (n *Network) AddDelayLine(path Path) error {
 	link := &netlink.Tuntap{
 		LinkAttrs: netlink.NewLinkAttrs(), Mode: netlink.TUNTAP_MODE_TUN, Queues: 1, NonPersist: true,
@@ -96,6 +96,14 @@ func (n *Network) AddDelayLine(path Path) error {
 		line.rules = append(line.rules, rule)
 	}
 	return nil
+}
+
+// RemoveDelayLines drops the packets that the lines hold.
+func (n *Network) RemoveDelayLines() {
+	for _, line := range n.delayLines {
+		line.close()
+	}
+	n.delayLines = nil
 }
 
 func convertPrefix(prefix netip.Prefix) *net.IPNet {

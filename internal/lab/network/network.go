@@ -150,9 +150,7 @@ func (h *Host) GetNamespacePath() string { return getNamespacePath(h.namespace) 
 
 // Close releases the namespaces. Each disappears, with its link, once its processes have exited.
 func (n *Network) Close() {
-	for _, line := range n.delayLines {
-		line.close()
-	}
+	n.RemoveDelayLines()
 	for _, host := range slices.Concat(n.Hosts, n.GatewayHosts) {
 		if host.handle != nil {
 			host.handle.Close()
