@@ -13,6 +13,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The gateway's cache](design/cache.md)
 - [The CPU time of a fill](design/cheap-fills.md)
 - [Checking the promises on real processes](design/check.md)
+- [Making the fault check reach stale records and stale policies](design/check-stale-state.md)
 - [Routing in the clients](design/client-routing.md)
 - [Clients: verification at the speed of curl](design/clients.md)
 - [The components of a term](design/controller-components.md)

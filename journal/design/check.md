@@ -18,7 +18,7 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | No 404 for a saved blob | promises | `false_404`, for reads and extensions through any gateway; `lie_absent`, `lie_stale`, `wipe`, `old_disk` |
 | A read never hangs; overload is refused within 1 s, with `Retry-After` | promises | `hang`, `slow_refusal`, `missing_retry_after`; `overload`, `all_nodes_pause` |
 | p99 stays below three times steady state | promises | Not here: the `launch` and `churn` scenarios |
-| Writes succeed with `f` failed shards | promises | Uploads: `unwritable` in both `f` phases. **No rule** requires an extension or a deletion to succeed (finding 9) |
+| Writes succeed with `f` failed shards | promises | `unwritable` in both `f` phases, for uploads, extensions and deletions |
 | Reads and writes continue without controllers | promises | `all_controllers_kill` |
 | Controllers recover from lost or old disks | operations | `controller_wipe`, `controller_old_disk`, `all_controllers_wipe`; rotations must resume. That no epoch is signed twice is invisible to clients: `TestRandomRollbacks` |
 | A deletion takes effect within 60 s, and no old disk undoes it | promises | `served_after_delete`; `old_disk`, `lie_stale` |
@@ -43,7 +43,8 @@ Rules and phases are those of the check. Names that start with `Test` are Go tes
 | I1 to I3 and I5 to I8 | protocol | Only through their effects. The simulation checks them directly |
 | Ranges | HTTP API | Single ranges here. Headers, HEAD and several ranges: `TestRangeAndConditionalHeaders` |
 | Space returns after deletion and expiry | promises | No rule: `TestCompactionReturnsSpaceUnderConcurrentReads`, `TestGarbageBeyondTheMemoryLimitIsSwept`, `TestUncommittedPairsAreInvisibleAndCollected` |
-| Tokens, blocks, revocation, backup, restarts without a failed read, the edge | operations, deployment, edge | Not here: `test/e2e` |
+| Signed tokens, blocks, revocations, the edge | operations, edge | [The stale and block phases](check-stale-state.md) |
+| Backup, restarts without a failed read | operations, deployment | Not here: `test/e2e` |
 | Reads continue with only `f + 1` shards | promises | Not here: `TestReadSurvivesTwoThirdsOfShardsUnavailable` |
 | A restart of everything with `f` shards down does not deadlock | protocol | `all_processes_kill` restarts all shards; `TestClusterRestartsWithoutTheControllerAndFShards` |
 | The deleting gateway stops serving at once, and streams end too | HTTP API | Not here: `TestWritesTakeEffectAtOnceOnTheSameGateway`, `TestCachedStreamEndsAfterADeletionOrBlock` |
@@ -219,8 +220,7 @@ faulty gateway, and again none otherwise. Seed 2006 had 2.9%.
 
 ## Limits
 
-- Only `overloaded` is held to 1 s. An `unavailable` may take up to 2 s, since its timeout restarts with progress that a client cannot see.
-- A failed deletion excuses every later 404 of its blob, until the next certificate. Three quarters of the blobs are never deleted.
+- Two earlier limits are gone: 2 s for an `unavailable`, and a failed deletion that excused every later 404. [The later phases and rules](check-stale-state.md) have their own.
 - The virtual machines' power loss drops unsynced data, but tears no 4 KiB block, and any fsync saves all creates and renames.
   The simulation's disk is stricter about directories.
 - The check does not measure memory, and its 200 extra clients are not the thousands of connections that `43a42b5` is for.
