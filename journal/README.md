@@ -140,6 +140,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Routing and prewarming, model-tested](reviews/routing.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
+- [Test of S3's retries, clocks and retained content (model-tested)](reviews/s3-retries.md)
 - [S3's write paths and HTTP layer (model-tested)](reviews/s3-writes.md)
 - [Signed tokens, takedown per owner and accounting (model-tested)](reviews/signed-tokens.md)
 - [Review of sites](reviews/sites.md)
