@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"syscall"
 	"time"
@@ -24,6 +25,8 @@ const (
 	recordTimeout = 3 * time.Second
 	// checkpointInterval limits the writes that a copy can lack without being recognised. Each checkpoint leaves a tombstone.
 	checkpointInterval = 10 * time.Second
+	// checkpointJitter keeps two copies that started together from always replacing their checkpoint together.
+	checkpointJitter = time.Second
 )
 
 type backupFlags struct {
@@ -82,7 +85,7 @@ func keepRecords(ctx context.Context, served *catalog.Catalog, service *client.C
 			err = restore.RecordCatalog(ctx, served, service)
 			isRecorded = err == nil
 		}
-		if delay = checkpointInterval; err != nil && ctx.Err() == nil {
+		if delay = checkpointInterval - rand.N(checkpointJitter); err != nil && ctx.Err() == nil {
 			delay = recordTimeout
 			logger.Warn("recording the catalog in the cluster failed, and will be retried", "error", err)
 		}

@@ -29,7 +29,7 @@ type catalogVerifier struct {
 }
 
 func newCatalogVerifier(served *catalog.Catalog, gateway client.Config) (*catalogVerifier, error) {
-	verifier := &catalogVerifier{check: restore.Check{Catalog: served, AcceptsRead: true}, verified: make(chan struct{})}
+	verifier := &catalogVerifier{check: restore.Check{Catalog: served, AcceptsRead: true, StartTime: time.Now()}, verified: make(chan struct{})}
 	return verifier, verifier.setGateway(gateway)
 }
 

@@ -91,8 +91,8 @@ func (b *backend) visitAuthorizedObject(ctx context.Context, object *catalog.Obj
 	} else if err := visitAs(""); !errors.Is(err, errBlobDeleted) {
 		return err
 	}
-	if isPending, err := b.Catalog.IsGrantPending(b.ctx, bucket, object); err != nil {
-		return err
+	if isPending, err := b.committer.outbox.IsGrantPending(b.ctx, bucket, object); err != nil {
+		return b.gateways.translateError(err)
 	} else if isPending {
 		return visitAs(bucket.Owner)
 	}

@@ -5,4 +5,4 @@
 - **Cause:** The request added the object's retention reference before its commit, and so failed without one.
 - **Fix:** The withdrawal commits first. Its outbox entry adds the retention reference, and then ends the grant.
 - **Test:** `TestS3FinishesARefusedWithdrawalOfAnUnmigratedObject`; the model test now withdraws without a migration. The script starts a catalog that the cluster [cannot confirm](../design/s3-current-catalog.md#a-check-without-an-answer), so a copy of it stops the nodes after the start, while 3,000 other objects delay the migration.
-- **Cost:** An instance of d74b435e that claims such an entry drops it. The object then stays public by ID until the next `prune`.
+- **Cost:** An instance of d74b435e dropped such an entry, which is [bug 7522](bug-7522-s3-previous-release-drops-withdrawal.md).

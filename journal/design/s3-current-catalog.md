@@ -24,7 +24,7 @@ A catalog of 81d8f49 gets its ID when it is opened, so two dumps get two. The fi
 | **Give each identifying record a blob whose content has no catalog ID** | A catalog that has never served reads one blob for each of its buckets and keys. If one exists, a copy has served. |
 
 An instance replaces its first checkpoint before it stores those records, so it never takes its own for a copy's. A restore marks its first checkpoint with the era -2, which d74b435e reads as -1.
-d74b435e stored the records on the shared blob. So if only that release has served the current catalog, a dump with another oldest bucket still starts; its `prune` is refused, and owns nothing of the other ID.
+d74b435e stored the records on the shared blob. A copy that only it has served is found by its first checkpoint ([bug 7523](../bugs/bug-7523-s3-dump-beside-previous-release.md)).
 
 Of two copies, the first to serve or write still wins, and that may be a trial: nothing in either says which one the operator means. The other exits, and `finish-restore` makes it current again.
 That now loses no content, because the trial's `prune` deletes none.
@@ -32,7 +32,7 @@ That now loses no content, because the trial's `prune` deletes none.
 ## A check without an answer
 
 Waiting for a certificate would keep every instance from starting while the cluster refuses writes. A read needs fewer shards. The blob of a later checkpoint has one reference, so a successful read shows that it is live,
-up to the 60 s of a gateway's cache. The blob of a first checkpoint also has its usage record, so there only a 404 decides.
+unless it comes from a gateway's cache ([bug 7527](../bugs/bug-7527-s3-cache-confirms-outdated-catalog.md)). The blob of a first checkpoint also has its usage record, so there only a 404 decides.
 
 **A wrong guess:** that a 404 needs as few shards as a read. It needs `2f + 1`, so a catalog that has never served cannot be confirmed with two of four nodes down. `upgrade-refused-withdrawal-stays-public` starts
 exactly such a catalog, and every request now gets 503. A copy of the script stops the nodes after the start instead. For the same reason, an instance replaces its first checkpoint at once, not at its first write.
@@ -41,7 +41,7 @@ exactly such a catalog, and every request now gets 503. A copy of the script sto
 
 - **A copy that lacks only the last 10 s before a crash is accepted.** Deleting a private object changes nothing in the cluster for 48 hours, so the cluster is the same whether or not the copy lacks that deletion.
   No check can tell the two apart unless each write also waits for a record in the cluster. That was not built: writes would wait for a second commit, and a private deletion would fail while the cluster does.
-  A withdrawal does leave a tombstone, so reads by key now follow it ([bug 7013](../bugs/bug-7013-s3-nearly-current-catalog-serves-withdrawn-object.md)). A copy that still has the add of that grant in its outbox repeats it.
-  That needs a snapshot during the publication, and its withdrawal and a crash within 10 s. An add that never outranks a tombstone would close it, if each repeated publication named a new grant; that was not tried.
+  A withdrawal does leave a tombstone, so reads by key now follow it ([bug 7013](../bugs/bug-7013-s3-nearly-current-catalog-serves-withdrawn-object.md)). So does the outbox ([bug 7521](../bugs/bug-7521-s3-snapshot-repeats-publication.md)).
+  A publication that the copy lacks stays in effect ([bug 7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md)).
 - **A deletion that 81d8f49 had only queued** is in no record but the lost catalog, so a restore finds the cluster as if it had never happened.
 - **An object that 81d8f49 wrote after the backup** has a name without a catalog ID. The cluster is the same if another catalog of that release wrote it, and ending it would then delete a live object.

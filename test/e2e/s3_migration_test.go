@@ -24,14 +24,16 @@ import (
 // legacyS3Commit is the last release whose objects have one reference.
 const legacyS3Commit = "81d8f49"
 
-var buildLegacyS3Executable = sync.OnceValues(func() (string, error) {
-	directory := filepath.Join(filepath.Dir(executablePath), "legacy-s3")
+var buildLegacyS3Executable = sync.OnceValues(func() (string, error) { return buildS3Release(legacyS3Commit) })
+
+func buildS3Release(commit string) (string, error) {
+	directory := filepath.Join(filepath.Dir(executablePath), "s3-"+commit)
 	script := `mkdir "$2" && git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -o gimbal-s3 ./cmd/gimbal-s3`
-	if output, err := exec.Command("sh", "-c", script, "sh", legacyS3Commit, directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("sh", "-c", script, "sh", commit, directory).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w: %s", err, output)
 	}
 	return filepath.Join(directory, "gimbal-s3"), nil
-})
+}
 
 // startLegacyS3Setup is startS3Setup with the gimbal-s3 of legacyS3Commit, and without bob.
 func startLegacyS3Setup(t *testing.T, catalogLocation string, flags ...string) s3Setup {

@@ -71,7 +71,7 @@ func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint, er
 	reference := current.GetReference()
 	err = c.runTransaction(ctx, func(t *transaction) error {
 		rowCount, err := t.countChanges("UPDATE catalog_state SET checkpoint_name = $1, checkpoint_era = $3, checkpoint_sequence = "+selectLastSequence+
-			" WHERE checkpoint_name = $2", c.newCheckpointName(), current.Name, int64(era))
+			" WHERE checkpoint_name = $2", c.computeNextCheckpointName(current), current.Name, int64(era))
 		if entries = nil; rowCount == 0 {
 			return err
 		}
@@ -104,11 +104,22 @@ func (c *Catalog) newCheckpointName() string {
 	return Record{c.id, CheckpointRecord, rand.Text()}.GetName()
 }
 
+// computeNextCheckpointName gives two copies that both replace current the same checkpoint, which the next replacement by either
+// ends. With a name each, neither would ever be outdated.
+func (c *Catalog) computeNextCheckpointName(current *Checkpoint) string {
+	return Record{c.id, CheckpointRecord, blob.ID(blob.Sum([]byte(current.Name))).String()}.GetName()
+}
+
 // chooseFirstCheckpointName returns the same name in all copies of a catalog of 81d8f49 that have the same oldest bucket.
 func (c *Catalog) chooseFirstCheckpointName(t *transaction) (string, error) {
 	bucketID, err := queryRow[number](t.ctx, t, nil, "SELECT id FROM buckets ORDER BY created_at, id LIMIT 1")
 	if bucketID == nil {
 		return c.newCheckpointName(), err
 	}
-	return Record{legacyCatalogID, CheckpointRecord, strconv.FormatInt(int64(*bucketID), 10)}.GetName(), nil
+	return FormatLegacyCheckpointName(strconv.FormatInt(int64(*bucketID), 10)), nil
+}
+
+// FormatLegacyCheckpointName returns the name of the first checkpoint of a catalog of 81d8f49 whose oldest bucket has bucketID.
+func FormatLegacyCheckpointName(bucketID string) string {
+	return Record{legacyCatalogID, CheckpointRecord, bucketID}.GetName()
 }

@@ -2,23 +2,33 @@ package catalog
 
 import (
 	"context"
-	"crypto/rand"
 	"strings"
 )
 
 // Only its grant keeps the blob of a legacy object, so the outbox entry of its withdrawal adds the retention reference before it
-// ends the grant. The entry is stored as an add of the grant. An instance of d74b435e would execute a tombstone at once and so
-// delete the blob, but drops an add that no row names.
+// ends the grant. An instance of d74b435e would execute a tombstone of the grant at once and so delete the blob, and would drop an
+// add. So the entry is a tombstone of a prefixed name, which every gateway refuses to a service token.
 
-const legacyWithdrawalPrefix = "withdrawal-"
+const legacyWithdrawalPrefix = "withdrawal/"
 
 // IsLegacyWithdrawal reports whether e needs the steps of GetLegacyRetention and ConfirmLegacyRetention, and then a tombstone.
-func (e *Entry) IsLegacyWithdrawal() bool { return strings.HasPrefix(e.ID, legacyWithdrawalPrefix) }
+func (e *Entry) IsLegacyWithdrawal() bool {
+	return strings.HasPrefix(e.Grant.Name, legacyWithdrawalPrefix)
+}
+
+// GetWithdrawnGrant returns the grant that the legacy withdrawal e ends.
+func (e *Entry) GetWithdrawnGrant() Reference {
+	return Reference{strings.TrimPrefix(e.Grant.Name, legacyWithdrawalPrefix), e.Grant.BlobID, e.Grant.Owner}
+}
 
 // withdrawLegacyObject is replaceObject for the withdrawal of current, which has IsLegacy.
 func (t *transaction) withdrawLegacyObject(bucket *Bucket, current *Object) error {
 	grant := Reference{current.Grant, current.BlobID, bucket.Owner}
-	if err := t.replaceEntries(Entry{ID: legacyWithdrawalPrefix + rand.Text(), BucketID: bucket.ID, Key: current.Key, Grant: grant}); err != nil {
+	if err := t.deleteGrantEntries(bucket.ID, current.Key, grant); err != nil {
+		return err
+	}
+	grant.Name = legacyWithdrawalPrefix + grant.Name
+	if err := t.queueEntry(bucket.ID, current.Key, grant, true); err != nil {
 		return err
 	}
 	next := *current
@@ -28,7 +38,7 @@ func (t *transaction) withdrawLegacyObject(bucket *Bucket, current *Object) erro
 
 // GetLegacyRetention returns the retention reference that the legacy withdrawal entry must add.
 func (c *Catalog) GetLegacyRetention(entry Entry) Reference {
-	name, _ := ParseName(entry.Grant.Name)
+	name, _ := ParseName(entry.GetWithdrawnGrant().Name)
 	return Reference{c.formatRetentionName(0, name.Random), entry.Grant.BlobID, entry.Grant.Owner}
 }
 

@@ -21,6 +21,8 @@ type Entry struct {
 	IsTombstone bool
 	// Era is one that the cluster had reached while the entry was still in the outbox. It is not stored.
 	Era uint32
+	// IsClaimed is set by ClaimEntries, so no request waits for the entry. It is not stored.
+	IsClaimed bool
 }
 
 // SetEraSource makes getEra supply Entry.Era, which is otherwise 0.
@@ -54,26 +56,21 @@ func (e *Entry) getColumns() []any {
 }
 
 func (t *transaction) queueEntry(bucketID int64, key string, grant Reference, isTombstone bool) error {
-	return t.insertEntry(Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: isTombstone})
-}
-
-func (t *transaction) insertEntry(entry Entry) error {
+	entry := Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: isTombstone}
 	return t.runStatement("INSERT INTO outbox VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
 		append(entry.getColumns(), t.catalog.GetEarliestTime().Add(ClaimDuration))...)
 }
 
 // endGrant replaces the adds of grant with a tombstone. No row may name grant afterwards.
 func (t *transaction) endGrant(bucketID int64, key string, grant Reference) error {
-	return t.replaceEntries(Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: true})
-}
-
-// replaceEntries makes entry the only one of its grant.
-func (t *transaction) replaceEntries(entry Entry) error {
-	if err := t.runStatement("DELETE FROM outbox WHERE bucket_id = $1 AND object_key = $2 AND reference = $3",
-		entry.BucketID, entry.Key, entry.Grant.Name); err != nil {
+	if err := t.deleteGrantEntries(bucketID, key, grant); err != nil {
 		return err
 	}
-	return t.insertEntry(entry)
+	return t.queueEntry(bucketID, key, grant, true)
+}
+
+func (t *transaction) deleteGrantEntries(bucketID int64, key string, grant Reference) error {
+	return t.runStatement("DELETE FROM outbox WHERE bucket_id = $1 AND object_key = $2 AND reference = $3", bucketID, key, grant.Name)
 }
 
 func (t *transaction) listEntries(bucketID int64, key string) ([]Entry, error) {
@@ -98,8 +95,12 @@ func (c *Catalog) ListEntries(ctx context.Context, bucket *Bucket, key string) (
 func (c *Catalog) ClaimEntries(ctx context.Context, now time.Time, limit int) ([]Entry, error) {
 	const selectDue = "SELECT id FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT $2"
 	return c.readEntries(func() ([]Entry, error) {
-		return claimRows[Entry](ctx, c, "SELECT due_at FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT 1",
+		entries, err := claimRows[Entry](ctx, c, "SELECT due_at FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT 1",
 			"UPDATE outbox SET due_at = $3 WHERE id IN ("+selectDue+c.getSkipLockedClause()+") RETURNING "+entryColumns, now, limit)
+		for index := range entries {
+			entries[index].IsClaimed = true
+		}
+		return entries, err
 	})
 }
 
@@ -134,7 +135,7 @@ func (c *Catalog) IsGrantCurrent(ctx context.Context, entry Entry) (isCurrent bo
 // IsGrantPending reports whether the outbox still has an add of the grant of object.
 func (c *Catalog) IsGrantPending(ctx context.Context, bucket *Bucket, object *Object) (bool, error) {
 	entries, err := queryRows[Entry](ctx, c, selectEntries+" WHERE bucket_id = $1 AND object_key = $2 AND reference = $3", bucket.ID, object.Key, object.Grant)
-	return slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.IsTombstone && !entry.IsLegacyWithdrawal() }), err
+	return slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.IsTombstone }), err
 }
 
 // DeleteEntries removes executed entries.

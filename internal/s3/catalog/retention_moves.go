@@ -17,6 +17,13 @@ func (r Reference) GetRetainedReference() Reference {
 	return r
 }
 
+// GetReplacedReference reverses GetRetainedReference. It returns false unless r is a retained reference.
+func (r Reference) GetReplacedReference() (_ Reference, isRetained bool) {
+	rest, isRetained := strings.CutPrefix(r.Name, blob.RetainedPrefix)
+	r.Name = referencePrefix + rest
+	return r, isRetained
+}
+
 func (t *transaction) queueMove(reference Reference) error {
 	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING", reference.getColumns()...)
 }

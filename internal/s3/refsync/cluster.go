@@ -24,6 +24,8 @@ type Cluster interface {
 	// DeleteReference leaves a tombstone, also for a reference that never existed.
 	DeleteReference(ctx context.Context, reference catalog.Reference) error
 	IsReferenceLive(ctx context.Context, reference catalog.Reference) (bool, error)
+	// HasTombstone reports whether reference itself has been deleted. It is false after a deletion of all references.
+	HasTombstone(ctx context.Context, reference catalog.Reference) (bool, error)
 }
 
 // Condition keeps a delayed add from reviving a reference that was deleted after the decision to add it.
@@ -78,9 +80,22 @@ func (c gatewayCluster) DeleteReference(ctx context.Context, reference catalog.R
 }
 
 func (c gatewayCluster) IsReferenceLive(ctx context.Context, reference catalog.Reference) (bool, error) {
-	_, err := c.service.ForOwner(reference.Owner).GetCertificate(ctx, reference.BlobID, client.WithReference(reference.Name))
+	state, err := GetReferenceState(ctx, reference, c.service)
+	return state == "live", hideProxyNotFound(err)
+}
+
+func (c gatewayCluster) HasTombstone(ctx context.Context, reference catalog.Reference) (bool, error) {
+	state, err := GetReferenceState(ctx, reference, c.service)
+	return state == "ended", hideProxyNotFound(err)
+}
+
+// GetReferenceState returns "live", "ended" or "absent", or an error.
+func GetReferenceState(ctx context.Context, reference catalog.Reference, service *client.Client) (string, error) {
+	_, err := service.ForOwner(reference.Owner).GetCertificate(ctx, reference.BlobID, client.WithReference(reference.Name))
 	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
-		return refusal.ReferenceState == "live", nil // A blocked blob has no certificate.
+		return refusal.ReferenceState, nil // A blocked blob has no certificate.
+	} else if err != nil {
+		return "", err
 	}
-	return err == nil, hideProxyNotFound(err)
+	return "live", nil
 }

@@ -89,5 +89,5 @@ func (o *Outbox) executeLegacyWithdrawal(ctx context.Context, entry catalog.Entr
 	if err := o.catalog.ConfirmLegacyRetention(ctx, entry); err != nil {
 		return err
 	}
-	return o.cluster.DeleteReference(ctx, entry.Grant)
+	return o.cluster.DeleteReference(ctx, entry.GetWithdrawnGrant())
 }

@@ -119,7 +119,7 @@ func (m *model) findKeeper(row catalog.Object) string {
 	require.NoError(m, err)
 	for _, entry := range entries {
 		if entry.IsLegacyWithdrawal() && m.catalog.GetLegacyRetention(entry).Name == row.Reference {
-			return entry.Grant.Name
+			return entry.GetWithdrawnGrant().Name
 		}
 	}
 	return row.Reference

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,8 @@ const (
 	EntryConcurrency = 64
 	// leftoverConcurrency is higher, because an entry in a failed partition occupies its worker for the whole retry budget.
 	leftoverConcurrency = 256
+	// tombstoneLookupTimeout limits the delay of a read. The lookup follows a 404, so a quorum has just answered.
+	tombstoneLookupTimeout = 5 * time.Second
 )
 
 var errGrantEnded = errors.New("the grant has ended")
@@ -67,10 +70,10 @@ func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) er
 }
 
 func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
-	if entry.IsTombstone {
-		return o.cluster.DeleteReference(ctx, entry.Grant)
-	} else if entry.IsLegacyWithdrawal() {
+	if entry.IsLegacyWithdrawal() {
 		return o.executeLegacyWithdrawal(ctx, entry)
+	} else if entry.IsTombstone {
+		return o.cluster.DeleteReference(ctx, entry.Grant)
 	}
 	checkGrant := func(ctx context.Context) error {
 		isCurrent, err := o.catalog.IsGrantCurrent(ctx, entry)
@@ -79,7 +82,18 @@ func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 		}
 		return err
 	}
-	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, &Condition{entry.Era, checkGrant})
+	// The catalog may be a snapshot that lacks the grant's withdrawal, so only a request may outrank a tombstone.
+	checkReservation := func(ctx context.Context) error {
+		if err := checkGrant(ctx); err != nil || !entry.IsClaimed {
+			return err
+		}
+		isEnded, err := o.cluster.HasTombstone(ctx, entry.Grant)
+		if isEnded {
+			return errGrantEnded
+		}
+		return err
+	}
+	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, &Condition{entry.Era, checkReservation})
 	if err != nil && !errors.Is(err, errGrantEnded) {
 		// A later write explains a missing blob, so ErrBlobDeleted needs a successful check.
 		err = cmp.Or(checkGrant(ctx), err)
@@ -88,6 +102,17 @@ func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 		return nil
 	}
 	return err
+}
+
+// IsGrantPending reports whether the outbox has an add of the grant of object, and the cluster no tombstone of it.
+func (o *Outbox) IsGrantPending(ctx context.Context, bucket *catalog.Bucket, object *catalog.Object) (bool, error) {
+	if isQueued, err := o.catalog.IsGrantPending(ctx, bucket, object); !isQueued || err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tombstoneLookupTimeout)
+	defer cancel()
+	isEnded, err := o.cluster.HasTombstone(ctx, catalog.Reference{Name: object.Grant, BlobID: object.BlobID, Owner: bucket.Owner})
+	return !isEnded && err == nil, err
 }
 
 // ExecuteKeyEntries executes all entries that key has now.

@@ -155,6 +155,14 @@ func (c *simulatedCluster) IsReferenceLive(ctx context.Context, reference catalo
 	return isLive, nil
 }
 
+func (c *simulatedCluster) HasTombstone(ctx context.Context, reference catalog.Reference) (bool, error) {
+	var isEnded bool
+	if err := c.runStep(ctx, "read "+reference.Name, func() { isEnded = c.records[reference] != nil && !c.records[reference].isLive }); err != nil {
+		return false, err
+	}
+	return isEnded, nil
+}
+
 // listLiveNames returns the sorted names of the live references with the given visibility.
 func (c *simulatedCluster) listLiveNames(isPublic bool) (names []string) {
 	for reference, state := range c.records {

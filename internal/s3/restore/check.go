@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
+	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	identityConcurrency = 32
 	// markTimeout bounds the time for which an outdated catalog serves while it is being marked.
 	markTimeout = 3 * time.Second
+	// maxCacheAge is how long a gateway's cache may serve a blob after its deletion.
+	maxCacheAge = 60 * time.Second
 )
 
 // ErrOutdated refuses a catalog that lacks writes which the cluster has seen.
@@ -32,6 +35,8 @@ type Check struct {
 	Service *client.Client
 	// AcceptsRead lets a read of the checkpoint's blob decide while the cluster issues no certificates.
 	AcceptsRead bool
+	// StartTime precedes the first attempt. A read from a cache decides only once it must have been filled after that.
+	StartTime time.Time
 	// IsDryRun leaves an outdated catalog unmarked.
 	IsDryRun bool
 }
@@ -77,7 +82,7 @@ func (c Check) confirmOutdated(ctx context.Context, ended *catalog.Checkpoint) (
 // lookUpCheckpoint returns "ended" for the checkpoint of an outdated catalog, and otherwise "live", "absent" or an error.
 func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpoint) (string, error) {
 	if checkpoint.IsInitial() {
-		if hasServed, err := c.hasAnyCopyServed(ctx); err != nil {
+		if hasServed, err := c.hasAnyCopyServed(ctx, checkpoint); err != nil {
 			return "", err
 		} else if hasServed {
 			return "ended", nil
@@ -88,8 +93,9 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 		return state, err
 	}
 	// The blob of a first checkpoint is kept for good before that ends, and the blob of any other only while it is live.
-	switch isKept, readErr := c.isRecordBlobKept(ctx, []byte(checkpoint.Name)); {
-	case readErr == nil && isKept && !checkpoint.IsFirst():
+	acceptsCacheHit := time.Since(c.StartTime) > maxCacheAge
+	switch isKept, isCacheHit, readErr := c.readRecordBlob(ctx, []byte(checkpoint.Name)); {
+	case readErr == nil && isKept && !checkpoint.IsFirst() && (!isCacheHit || acceptsCacheHit):
 		return "live", nil
 	case readErr == nil && !isKept && checkpoint.IsFirst():
 		return "absent", nil
@@ -98,18 +104,26 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 }
 
 // hasAnyCopyServed reports whether a catalog with one of the same buckets or access keys has stored its records. An instance
-// does so only after it has replaced its first checkpoint.
-func (c Check) hasAnyCopyServed(ctx context.Context) (bool, error) {
+// does so only after it has replaced its first checkpoint. A copy that only d74b435e has served is found by the blob of its
+// first checkpoint, unless that is initial, the one of this catalog.
+func (c Check) hasAnyCopyServed(ctx context.Context, initial *catalog.Checkpoint) (bool, error) {
 	records, err := c.Catalog.ListIdentifyingRecords(ctx, math.MaxInt64)
 	if err != nil {
 		return false, err
 	}
+	var contents [][]byte
+	for _, record := range records {
+		contents = append(contents, record.GetIdentityContent())
+		if name := catalog.FormatLegacyCheckpointName(record.Value); record.Kind == catalog.BucketRecord && name != initial.Name {
+			contents = append(contents, []byte(name))
+		}
+	}
 	errFound := errors.New("found")
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(identityConcurrency)
-	for _, record := range records {
+	for _, content := range contents {
 		group.Go(func() error {
-			isKept, err := c.isRecordBlobKept(ctx, record.GetIdentityContent())
+			isKept, _, err := c.readRecordBlob(ctx, content)
 			if isKept {
 				return errFound
 			}
@@ -122,21 +136,22 @@ func (c Check) hasAnyCopyServed(ctx context.Context) (bool, error) {
 	return true, nil
 }
 
-// isRecordBlobKept reads the blob of content, which needs fewer nodes than a certificate. The 404 of a proxy is an error.
-func (c Check) isRecordBlobKept(ctx context.Context, content []byte) (bool, error) {
-	_, err := c.Service.ForOwner(catalog.RecordOwner).Get(ctx, blob.ID(blob.Sum(content)), client.WithVisibility(client.Private))
+// readRecordBlob reads the blob of content, which needs fewer nodes than a certificate. The 404 of a proxy is an error.
+func (c Check) readRecordBlob(ctx context.Context, content []byte) (isKept, isCacheHit bool, _ error) {
+	reader, err := c.Service.ForOwner(catalog.RecordOwner).OpenRange(ctx, blob.ID(blob.Sum(content)), 0, client.ToEnd, client.WithVisibility(client.Private))
 	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.Code == "not_found" {
-		return false, nil
+		return false, false, nil
 	} else if err != nil {
-		return false, fmt.Errorf("read a record of the catalog: %w", err)
+		return false, false, fmt.Errorf("read a record of the catalog: %w", err)
 	}
-	return true, nil
+	defer reader.Close()
+	return true, reader.IsCacheHit, nil
 }
 
-// getCheckpointState is getReferenceState, but also returns "ended" if the cluster may have dropped the checkpoint's tombstone.
+// getCheckpointState is refsync.GetReferenceState, but also returns "ended" if the cluster may have dropped the checkpoint's tombstone.
 func getCheckpointState(ctx context.Context, checkpoint *catalog.Checkpoint, service *client.Client) (string, error) {
 	reference := checkpoint.GetReference()
-	state, err := getReferenceState(ctx, reference, service)
+	state, err := refsync.GetReferenceState(ctx, reference, service)
 	era := blob.Era(service.GetEra())
 	switch {
 	case state != "absent" || era.KeepsTombstonesSince(blob.Era(max(checkpoint.Era, 0))):
@@ -144,25 +159,14 @@ func getCheckpointState(ctx context.Context, checkpoint *catalog.Checkpoint, ser
 	case !checkpoint.IsFirst():
 		return "ended", nil
 	}
-	if usage, err := getReferenceState(ctx, catalog.GetUsageReference(reference), service); err != nil {
+	if usage, err := refsync.GetReferenceState(ctx, catalog.GetUsageReference(reference), service); err != nil {
 		return "", err
 	} else if usage != "live" {
 		return state, nil
 	}
 	// Another instance may have stored both since the first lookup.
-	if state, err = getReferenceState(ctx, reference, service); state == "absent" {
+	if state, err = refsync.GetReferenceState(ctx, reference, service); state == "absent" {
 		return "ended", nil
 	}
 	return state, err
-}
-
-// getReferenceState returns "live", "ended" or "absent", or an error.
-func getReferenceState(ctx context.Context, reference catalog.Reference, service *client.Client) (string, error) {
-	_, err := service.ForOwner(reference.Owner).GetCertificate(ctx, reference.BlobID, client.WithReference(reference.Name))
-	if refusal, _ := errors.AsType[*client.StatusError](err); refusal != nil && refusal.ReferenceState != "" {
-		return refusal.ReferenceState, nil
-	} else if err != nil {
-		return "", err
-	}
-	return "live", nil
 }

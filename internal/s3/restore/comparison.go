@@ -128,6 +128,9 @@ func (c *comparison) markQueued(ctx context.Context) error {
 		var moved []catalog.Reference
 		for _, reference := range page {
 			isMoved, err := c.markMoved(reference)
+			if replaced, isRetained := reference.GetReplacedReference(); isRetained && !c.isRestore {
+				err = errors.Join(err, c.listing.markName(replaced, stateNamed)) // Its move may have finished since the listing.
+			}
 			if err := errors.Join(err, markReference(reference, false)); err != nil {
 				return err
 			} else if isMoved {

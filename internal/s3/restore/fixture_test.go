@@ -85,6 +85,9 @@ func (c *fakeCluster) IsReferenceLive(_ context.Context, reference catalog.Refer
 	return c.live[reference] != "", nil
 }
 
+// HasTombstone is false, since a deletion leaves no record here.
+func (*fakeCluster) HasTombstone(context.Context, catalog.Reference) (bool, error) { return false, nil }
+
 func computeID(content string) blob.ID { return blob.ID(blob.Sum([]byte(content))) }
 
 func (c *fakeCluster) addLive(name, content string, visibility client.Visibility) catalog.Reference {

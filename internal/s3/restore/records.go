@@ -9,9 +9,6 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
-// recordContent is the blob that the records of tokens refer to.
-const recordContent = "The references of this blob describe the catalogs of gimbal-s3.\n"
-
 // RecordCatalog stores the records from which a restore learns that served has used the token of service, and
 // its unused copies that they are outdated. It must follow UpdateCheckpoint.
 func RecordCatalog(ctx context.Context, served *catalog.Catalog, service *client.Client) error {
@@ -24,7 +21,7 @@ func RecordCatalog(ctx context.Context, served *catalog.Catalog, service *client
 		return err
 	}
 	for _, record := range append(records, catalog.Record{CatalogID: served.GetID(), Kind: catalog.TokenRecord, Value: token.Fingerprint}) {
-		content := []byte(recordContent)
+		content := []byte(record.GetName()) // No takedown of an owner's file removes this blob.
 		if record.Kind != catalog.TokenRecord {
 			content = record.GetIdentityContent()
 		}
