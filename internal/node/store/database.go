@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -87,6 +88,9 @@ func openDatabase(
 	if err := writableFS.retained.addDirectory(fs, path); err != nil {
 		return nil, err
 	}
+	if err := checkManifestMarker(fs, path); err != nil {
+		return nil, err
+	}
 	scheduler := newCompactionScheduler(writableFS.abandoned)
 	options := newPebbleOptions(writableFS, scheduler, logger, onCorruption)
 	// Each Open adds a sublevel, so on a full disk a limit would force a compaction that cannot finish.
@@ -130,6 +134,18 @@ func openReadOnlyDatabase(fs vfs.FS, path string) (*pebble.DB, error) {
 	options := newPebbleOptions(retrying, scheduler, slog.New(slog.DiscardHandler), func(error) {})
 	options.ReadOnly = true
 	return openPebble(path, options)
+}
+
+// checkManifestMarker detects a database that has lost the marker of its manifest, which is durable before any log or table
+// exists. Pebble would create an empty database, delete the tables and replay the logs, which may pass for a complete index.
+func checkManifestMarker(fs vfs.FS, path string) error {
+	names, err := fs.List(path)
+	hasMarker := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, markerFilePrefix+"manifest.") })
+	hasContent := slices.ContainsFunc(names, func(name string) bool { return isTable(name) || strings.HasSuffix(name, ".log") })
+	if err == nil && hasContent && !hasMarker {
+		return fmt.Errorf("%s has logs or tables, but no manifest marker", path)
+	}
+	return err
 }
 
 // checkSequenceNumbers detects a manifest that has lost everything after its first record. Pebble

@@ -152,6 +152,7 @@ func (g *garbageCollector) eraseExtents(ctx context.Context, next *garbageBatch,
 	if err := g.store.runBackground(ctx, 0, file.Sync); err != nil {
 		return nil, err
 	}
+	g.store.segments.addErasedSample(next.target, next.extents[0])
 	next.extents = nil
 	g.store.segments.dropObsoletePairs(next.target, next.obsoletePairCount)
 	return file.Stat()

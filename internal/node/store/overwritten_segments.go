@@ -3,14 +3,23 @@ package store
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // An older copy of a segment has content that was erased since. The store notices a copy by the file's modification time,
-// and sweeps the segment, which erases only the bytes that the index does not refer to.
+// or by samples of the erased bytes if it has itself written the file. It then sweeps the segment, which erases only the bytes
+// that the index does not refer to.
 
-// modificationCheckInterval separates the checks of all segments with erased bytes.
-const modificationCheckInterval = 30 * time.Second
+const (
+	// modificationCheckInterval separates the checks of all segments with erased bytes.
+	modificationCheckInterval = 30 * time.Second
+	// erasedSampleSize is the part of an erased extent that is read. A pair starts with its metadata, which is not all zeros.
+	erasedSampleSize     = 256
+	maxErasedSampleCount = 16
+)
 
 // fileVersion is the modification time of a segment's file while the segment had size bytes and no writer. The store's own
 // writes increase the size, except for erasures. The zero value is unknown.
@@ -38,12 +47,51 @@ func (set *segmentSet) statSegment(target *segment) (fs.FileInfo, fileVersion, e
 func (set *segmentSet) checkModification(target *segment) (fs.FileInfo, error) {
 	info, version, err := set.statSegment(target)
 	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if version.size > 0 && info.Size() >= target.claimedEnd {
-		isModified := version.size == target.version.size && !version.modificationTime.Equal(target.version.modificationTime)
-		target.needsSweep, target.version = target.needsSweep || isModified && target.erasureTime != 0, version
+	previous, samples, isComplete := target.version, slices.Clone(target.erasedSamples), err == nil && info.Size() >= target.claimedEnd
+	set.mutex.Unlock()
+	if !isComplete {
+		return info, err
 	}
-	return info, err
+	isModified := !version.modificationTime.Equal(previous.modificationTime)
+	if version.size == 0 || version.size != previous.size {
+		isModified = set.hasNonzeroSample(target.number, samples)
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if target.needsSweep = target.needsSweep || isModified && target.erasureTime != 0; version.size > 0 {
+		target.version = version
+	}
+	return info, nil
+}
+
+// hasNonzeroSample ignores read errors, which the scrub handles.
+func (set *segmentSet) hasNonzeroSample(number uint64, samples []extent) bool {
+	if len(samples) == 0 {
+		return false
+	}
+	file, err := set.fs.Open(set.getPath(number), vfs.RandomReadsOption)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return slices.ContainsFunc(samples, func(sample extent) bool {
+		content := make([]byte, sample.length)
+		count, _ := file.ReadAt(content, sample.offset)
+		return slices.ContainsFunc(content[:count], func(value byte) bool { return value != 0 })
+	})
+}
+
+// addErasedSample takes the lowest extent of an erasure. Offsets are in the order of the writes, so a copy that has the
+// content of an earlier sample at a higher offset has this one too, and that sample is dropped.
+func (set *segmentSet) addErasedSample(target *segment, erased extent) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	samples := slices.DeleteFunc(target.erasedSamples, func(sample extent) bool { return sample.offset >= erased.offset })
+	if len(samples) == maxErasedSampleCount {
+		samples = slices.Delete(samples, 1, 2) // The first is in the oldest copies.
+	}
+	samples = append(samples, extent{erased.offset, min(erased.length, erasedSampleSize)})
+	target.erasedSamples = samples
 }
 
 // recordVersion follows an erasure, so that checkModification does not attribute it to another program.

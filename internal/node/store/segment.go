@@ -124,6 +124,8 @@ type garbageState struct {
 	erasureTime int64
 	// version is that of the latest erasure or checkModification.
 	version fileVersion
+	// erasedSamples is in ascending order. See addErasedSample.
+	erasedSamples []extent
 
 	firstGarbageAt, lastGarbageAt time.Time
 	postponedUntil                time.Time // no compaction before this time
