@@ -139,6 +139,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The revocation feed (model-tested)](reviews/revocation-feed.md)
 - [Review of the routing client, delegated misses and early tickets](reviews/routed-reads-and-delegation.md)
 - [Routing and prewarming, model-tested](reviews/routing.md)
+- [Test of the S3 catalog's upkeep (model-tested)](reviews/s3-catalog-upkeep.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
 - [Test of S3's retries, clocks and retained content (model-tested)](reviews/s3-retries.md)
