@@ -49,6 +49,8 @@ All ran on 8 cores of a heavily loaded machine.
 | `caf5db1b` | 7414 | The three block phases, and `stale_nodes` | No violation in 23,245 requests, with 274 delegated fills. The last success began 3.0 s after its command. |
 | `caf5db1b` | 7430 | Random for 3 minutes, with `stale_nodes` | None in 23,008 |
 | `caf5db1b` | 7431 | The same in the lean layout, with two block phases and `stale_nodes_without_controllers` | None in 30,910 |
+| `a55db7a1` | 7436 | Random for 150 s, with a retention of 2 minutes | None in 19,472 |
+| `d8ee5546` | 7437 | `block_in_partition_with_nodes` and `stale_nodes` | None in 24,849 |
 
 The counts are of responses, and their bugs are inferred from the caller, the process and the references. Most other violations of the first two runs are reads of a retained S3 reference by a signed token, which `52903e9c` fixed and which need no stale node.
 Seed 7414 ran before `served_after_404` lost its exception for liars, but had none.
