@@ -154,6 +154,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of the tombstone floor's design (model-tested)](reviews/tombstone-floor.md)
 - [Test of the policy's age](reviews/policy-age.md)
 - [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
+- [Clients, sites and edges: bugs 7250 to 7275](reviews/clients-sites-and-edges.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
 - [Review of write intents (model-tested)](reviews/write-intents.md)

@@ -132,5 +132,8 @@ func (g *Gateway) serveEdgeRead(ctx context.Context, call *rpc.Call) error {
 	if response.status == http.StatusServiceUnavailable {
 		g.recordRefusal(response, "edge", call.Peer.ID, "blob_id", request.ID, "error", err)
 	}
+	if failure == wire.FailureUnavailable && g.isDraining.Load() {
+		return errDraining // The cause may be Close. As after a lost connection, the edge then also asks a gateway that it takes for unreachable.
+	}
 	return call.Send(codec.Marshal(wire.EdgeReadPart{Failure: failure}))
 }
