@@ -156,5 +156,6 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of the bugs that were argued to be unavoidable](reviews/unavoidable-bugs.md)
 - [Clients, sites and edges: bugs 7250 to 7275](reviews/clients-sites-and-edges.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
+- [The upgrade from d74b435e under load (model-tested)](reviews/upgrade-under-load.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
 - [Review of write intents (model-tested)](reviews/write-intents.md)

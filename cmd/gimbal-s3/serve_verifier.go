@@ -19,6 +19,8 @@ const (
 	verificationRetryDelay = 250 * time.Millisecond
 	// A request of the verification passes a gateway's refusal on, and leaves a silent gateway for the next.
 	verificationRetryBudget, verificationStallTimeout = 900 * time.Millisecond, 5 * time.Second
+	// checkpointRepairInterval separates the uploads of the checkpoint's blob while the verification has no result.
+	checkpointRepairInterval = 10 * time.Second
 )
 
 // catalogVerifier keeps an instance from using its catalog until the cluster has shown that it is the current one.
@@ -63,7 +65,7 @@ func (v *catalogVerifier) verifyCatalog(ctx context.Context) error {
 
 // waitUntilVerified calls onFailure after each attempt without a result. It returns nil, restore.ErrOutdated or the error of ctx.
 func (v *catalogVerifier) waitUntilVerified(ctx context.Context, logger *slog.Logger, onFailure func()) error {
-	logLimit := rate.Sometimes{Interval: recordTimeout}
+	logLimit, repairLimit := rate.Sometimes{Interval: recordTimeout}, rate.Sometimes{Interval: checkpointRepairInterval}
 	for {
 		err := v.verifyCatalog(ctx)
 		if err == nil || errors.Is(err, restore.ErrOutdated) {
@@ -75,5 +77,10 @@ func (v *catalogVerifier) waitUntilVerified(ctx context.Context, logger *slog.Lo
 		if onFailure(); !wait.Sleep(ctx, verificationRetryDelay) {
 			return ctx.Err()
 		}
+		repairLimit.Do(func() {
+			if err := v.check.RepairCheckpoint(ctx); err != nil {
+				logger.Debug("the upload of the checkpoint's blob has failed", "error", err)
+			}
+		})
 	}
 }

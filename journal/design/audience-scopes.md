@@ -55,6 +55,7 @@ All eight combinations of old and new nodes, gateway and edge were run with eigh
   while the owner has another reference. So such a refusal is 503 instead of 404 until `2f + 1` shards are upgraded. A token without `blob` gets 503
   for content whose longest reference is of S3, and whose others have names, until `f + 1` are.
 - **An old gateway** names no scope, so a new edge asks it for a ticket, which is its second check (`edge/unscoped.go`). That gateway knows no retained references.
+- **A retained reference** of the same content can hide that of a live object from both, which is [bug 7651](../bugs/bug-7651-upgrade-order-refuses-signed-urls.md).
 - **An old edge** gets the decision for the token's scope, and still shares a fetch among an owner's tokens. A read that joins the fetch of a forbidden one can get its refusal. With old nodes too, that fetch lasts up to 3 s: one such read got 503 in the run.
 
 ## Joined fetches

@@ -12,7 +12,7 @@ A tester attacked [these rules](../design/loss-history.md) at 0ec53aa6, on real 
 | The leader is killed 0.05 to 0.7 s into `declare-lost` | Held in 4 of 4 rounds |
 | A gateway has a block and a revocation that the backup lacks | Both stay if it runs during the restore. Otherwise they are lost until they are repeated, as the manual says. |
 | GimbalBlobsLost with a blob, a site and S3, and an import of 3 or 4 disks | Held |
-| The same without the disks | All three are served in the end. S3 answers 503 from its restart in step 6 until step 7 deletes its lost checkpoint. The runbook now says so. |
+| The same without the disks | All three are served in the end. S3 answers 503 from its restart in step 6 until step 7 deletes its lost checkpoint. That is [bug 7650](../bugs/bug-7650-s3-lost-checkpoint-blob.md), fixed. |
 | The 27 mutations of the floor | Each is detected. |
 
 The edited tests are as strict. `TestForgottenNodesGiveTheirDataBack` lost an assertion that required bug 7104, and has it for a blob deleted with `all=true`.
