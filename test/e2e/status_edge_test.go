@@ -23,11 +23,12 @@ func TestStatusPageCountsTheReadsOfEdges(t *testing.T) {
 		require.NoError(collect, json.Unmarshal(page.sendRequest(collect, http.MethodGet, "/status.json", nil).body, &live))
 		return live.ReadsPerSecond
 	}
-	// The second reads through the edge are hits, which no gateway sees.
-	for _, reader := range []gatewayClient{c.getGateway(0), c.getEdge(), c.getEdge()} {
+	for _, reader := range []gatewayClient{c.getGateway(0), c.getEdge()} {
 		waitUntil(t, func(collect *assert.CollectT) {
-			reader.checkBlobs(collect, saved)
-			require.Positive(collect, getReadRate(collect))
+			for range 20 {
+				reader.checkBlobs(collect, saved)
+			}
+			require.Greater(collect, getReadRate(collect), 5.0, "the edge's miss and revalidations alone give a lower rate")
 		})
 		waitUntil(t, func(collect *assert.CollectT) { require.Zero(collect, getReadRate(collect)) })
 	}
