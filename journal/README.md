@@ -96,6 +96,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Benchmarks of d074020](benchmarks/benchmarks-d074020.md)
 - [A launch on busy cores](benchmarks/busy-cores.md)
 - [What the bug fixes cost together](benchmarks/cost-of-fixes.md)
+- [What the fixes of losses and leaks cost the main job](benchmarks/cost-of-loss-and-leak-fixes.md)
 - [The edge's targets](benchmarks/edge-targets.md)
 - [Benchmarks of the first version](benchmarks/first-benchmarks.md)
 - [Where the time of the full fleet goes](benchmarks/fleet-breakdown.md)
