@@ -8,6 +8,7 @@ A process that had not exited 8 s after SIGTERM was killed.
 | Trial | Result |
 |---|---|
 | Controllers, nodes, gateways, edges, S3: 34,721 requests | No loss, leak or refused read of a saved blob. A gateway of d74b435e refused one extension, as in bug 7256. |
+| The same at 775cc6c6: 45,740 requests | No violation |
 | The opposite order: 34,094 requests | No loss or leak. The checker counted 33 reads with 503, one of them of a saved blob: [bug 7651](../bugs/bug-7651-upgrade-order-refuses-signed-urls.md). |
 | A private site's signed URL after each role, in three orders | Held |
 | d74b435e restores and imports, and is upgraded with one node down | Held. No node closed its store, and another import revived nothing. |
