@@ -178,7 +178,7 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 		vote.OpenIntent, err = s.findOpenIntent(undecided, entry, *request.Audience, now)
 	}
 	if err == nil && (visible == nil || vote.IsAbandoned) {
-		err = s.listRemovals(entry, request.GetAudience(), now, vote)
+		err = s.listRemovals(entry, request, now, vote)
 	}
 	return err
 }

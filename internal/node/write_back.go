@@ -14,9 +14,9 @@ import (
 // maxScannedRecordCount bounds the work of a vote on a blob with many references.
 const maxScannedRecordCount = 1024
 
-// listRemovals sets Removals and UnlistedDigest, or else RecentDigests, of vote, which calls the blob of entry absent to audience.
-func (s *service) listRemovals(entry store.Entry, audience blob.Audience, now time.Time, vote *wire.Vote) (err error) {
-	current, isComplete := s.config.Agent.GetCommittee(), false
+// listRemovals sets Removals and UnlistedDigest, or else RecentDigests, of vote, which calls the blob of entry absent to the audience of request.
+func (s *service) listRemovals(entry store.Entry, request *wire.LookupRequest, now time.Time, vote *wire.Vote) (err error) {
+	current, audience, isComplete := s.config.Agent.GetCommittee(), request.GetAudience(), false
 	if entry.GetRecordCount() <= maxScannedRecordCount {
 		isComplete, err = s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
 			switch {
@@ -24,7 +24,7 @@ func (s *service) listRemovals(entry store.Entry, audience blob.Audience, now ti
 			case current.IsWriterKeyActive(record.WriterKey):
 				vote.Removals = append(vote.Removals, record)
 			default:
-				subtle.XORBytes(vote.UnlistedDigest[:], vote.UnlistedDigest[:], record.Signature[:])
+				addUnlistedRemoval(vote, &record)
 			}
 			return len(vote.Removals) <= wire.MaxRemovalCount
 		})
@@ -34,8 +34,17 @@ func (s *service) listRemovals(entry store.Entry, audience blob.Audience, now ti
 		for _, digest := range s.store.ListRecentDigests(entry, wire.MaxRecentDigestCount) {
 			vote.RecentDigests = append(vote.RecentDigests, wire.RecordDigest(digest))
 		}
+	} else if !request.NeedsRemovals && len(vote.Removals) > wire.DefaultRemovalCount {
+		for index := range vote.Removals {
+			addUnlistedRemoval(vote, &vote.Removals[index])
+		}
+		vote.Removals = nil
 	}
 	return err
+}
+
+func addUnlistedRemoval(vote *wire.Vote, record *blob.Record) {
+	subtle.XORBytes(vote.UnlistedDigest[:], vote.UnlistedDigest[:], record.Signature[:])
 }
 
 // mergeWriteBack makes the records of request.WriteBack durable.

@@ -262,6 +262,7 @@ func (t *Tally) addClock(owned committee.ShardSet, clock int64) {
 
 func (t *Tally) updateBallot(owned committee.ShardSet, vote Vote, requestedAt int) {
 	t.voteCount++
+	t.compareRemovals(&vote)
 	ballot := &Ballot{Vote: vote, Shards: owned, UnchangedFrom: t.voteCount, digests: map[RecordDigest]bool{vote.Digest: true}}
 	index := slices.IndexFunc(t.Ballots, func(other *Ballot) bool { return other.Shards == owned })
 	if index < 0 {

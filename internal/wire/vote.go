@@ -34,6 +34,8 @@ type LookupRequest struct {
 	Ending *blob.Record `cbor:"61,keyasint,omitempty"`
 	// WriteBack has records from other votes, which the node makes durable before it reads its own; see write_back.go.
 	WriteBack []blob.Record `cbor:"190,keyasint,omitempty"`
+	// NeedsRemovals raises the limit of Vote.Removals from DefaultRemovalCount to MaxRemovalCount.
+	NeedsRemovals bool `cbor:"194,keyasint,omitempty"`
 	// MinExpiresAt replaces Intent before format 3, and is at most the expiry of the record to commit.
 	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
 	// IsUnsigned replaces a withdrawal before format 3: no record was signed under ReleasedLockID.
@@ -97,7 +99,7 @@ type Vote struct {
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`
 	// Removals is the records that may have replaced one which the audience could read, if the vote calls the blob absent.
 	Removals []blob.Record `cbor:"190,keyasint,omitempty"`
-	// UnlistedDigest covers such records that are not in Removals, because their key is retired.
+	// UnlistedDigest covers such records that are not in Removals, because their key is retired or the request lacks NeedsRemovals.
 	UnlistedDigest RecordDigest `cbor:"191,keyasint,omitzero"`
 	// RecentDigests replaces both if they are too many. It has the latest values of Digest, the oldest first.
 	RecentDigests []RecordDigest `cbor:"193,keyasint,omitempty"`

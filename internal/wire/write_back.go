@@ -15,6 +15,7 @@ import (
 
 // The limits of Vote.Removals and Vote.RecentDigests.
 const (
+	DefaultRemovalCount  = 4
 	MaxRemovalCount      = 256
 	MaxRecentDigestCount = 256
 )
@@ -57,6 +58,14 @@ func (t *Tally) listWriteBack(shards committee.ShardSet) (records []blob.Record)
 		}
 	}
 	return records
+}
+
+// compareRemovals sets NeedsRemovals for the further requests once two authoritative votes differ in their unlisted removals.
+// Until then, equal digests show that the nodes share those.
+func (t *Tally) compareRemovals(vote *Vote) {
+	t.request.NeedsRemovals = t.request.NeedsRemovals || !vote.Authoritative.IsEmpty() && slices.ContainsFunc(t.Ballots, func(other *Ballot) bool {
+		return !other.Authoritative.IsEmpty() && other.UnlistedDigest != vote.UnlistedDigest
+	})
 }
 
 // IsAbsenceFinal is IsAbsent for a lookup without an audience, with a quorum that has the same removal or none.
