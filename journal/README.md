@@ -124,6 +124,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The disk cache, model-tested](reviews/disk-cache.md)
 - [The edge, model-tested](reviews/edge.md)
 - [Erasure of deleted content (model-tested)](reviews/erasure.md)
+- [Test of final deletions](reviews/final-deletions.md)
 - [Independent check of the promises](reviews/independent-check.md)
 - [Review of large uploads, write credit and small S3 downloads](reviews/large-uploads.md)
 - [Review of lasting whole copies (model-tested)](reviews/lasting-copies.md)
