@@ -11,7 +11,8 @@ The SDKs name the call in `Amz-Sdk-Invocation-Id`, and number its attempts in `A
 3. A publication, which is `put-object-acl` or a copy onto its own key with a public ACL, never follows a write that followed its first attempt.
    If that attempt left no record, any write in the five minutes per earlier attempt counts, except the one that created the key.
 4. A write that is dated over 5 s before the key's last one gets 503, and the refusal is recorded. So does one that is dated no later, but arrives over 5 s after
-   that write and its own date. A later attempt that arrives after the refusal, with the same lag, has measured its client's clock offset, and commits. A publication commits only then.
+   that write and its own date. A later attempt that arrives after the refusal, with the same lag, has measured its client's clock offset, and commits. A publication commits only then,
+   but a close date does not refuse one that follows the creation of its key (bug 7750).
 
 ## Options
 

@@ -61,20 +61,22 @@ func (a Arrival) GetOrder(accessKey string, signedAt time.Time) Order {
 // getLagSeconds returns the sum of the request's delay and the time by which its client's clock is slow.
 func (o Order) getLagSeconds() int64 { return o.arrivedAt.Unix() - o.SignedAt }
 
-// getDateDifference returns the seconds from the date of last to that of o, or 0 if they do not show an order. The dates of
-// different clients count only if o can be retried, since only a retry distinguishes a slow clock from a delay.
-func (o Order) getDateDifference(last Order) int64 {
-	if o.SignedAt == 0 || !o.Invocation.canRetry() && (o.AccessKey != last.AccessKey || last.SignedAt == 0) {
+// getDateDifference returns the seconds from the date of last to that of w, or 0 if they do not show an order. The dates of
+// different clients count only if w can be retried, since only a retry distinguishes a slow clock from a delay.
+func (w writeAttempt) getDateDifference(last orderedWrite) int64 {
+	if w.SignedAt == 0 || !w.Invocation.canRetry() && (w.AccessKey != last.AccessKey || last.SignedAt == 0) {
 		return 0
 	}
 	// Both dates have the same cap, in case the catalog's clock has stepped back.
-	difference := o.SignedAt - min(cmp.Or(last.SignedAt, time.UnixMicro(last.Sequence).Unix()), o.arrivedAt.Unix())
-	arrivalGap := time.Duration(o.Sequence-last.Sequence) * time.Microsecond
+	difference := w.SignedAt - min(cmp.Or(last.SignedAt, time.UnixMicro(last.Sequence).Unix()), w.arrivedAt.Unix())
+	arrivalGap := time.Duration(w.Sequence-last.Sequence) * time.Microsecond
 	switch {
 	case max(difference, -difference) > dateToleranceSeconds:
 		return difference
-	case difference <= 0 && o.getLagSeconds() > dateToleranceSeconds && arrivalGap > dateToleranceSeconds*time.Second:
-		return -1 // No jitter explains that o arrives so long after last, without a later date.
+	case w.isPublication && last.kind&creationFlag != 0:
+		return 0 // The key has had no other object, and no withdrawal.
+	case difference <= 0 && w.getLagSeconds() > dateToleranceSeconds && arrivalGap > dateToleranceSeconds*time.Second:
+		return -1 // No jitter explains that w arrives so long after last, without a later date.
 	}
 	return 0
 }
@@ -143,7 +145,7 @@ func (w writeAttempt) followsOtherWrite(last orderedWrite, wasRefused, hasClockO
 		return false
 	case wasRefused:
 		return !hasClockOffset
-	case !w.Invocation.canRetry() && w.getDateDifference(last.Order) < 0:
+	case !w.Invocation.canRetry() && w.getDateDifference(last) < 0:
 		return true // After ErrOvertaken, its client could repeat it as a new call.
 	}
 	// An earlier attempt that left no record may have preceded any recent write, except the one that created the key.
@@ -173,7 +175,7 @@ func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkip
 	if hasClockOffset {
 		write.SignedAt = write.arrivedAt.Unix()
 	}
-	isEarlier, dateDifference, lastKind := write.Sequence < last.Sequence, write.getDateDifference(last.Order), last.kind&^creationFlag
+	isEarlier, dateDifference, lastKind := write.Sequence < last.Sequence, write.getDateDifference(last), last.kind&^creationFlag
 	switch {
 	case write.followsOtherWrite(last, record != nil, hasClockOffset):
 		return false, ErrObjectChanged // A retry could undo a withdrawal, or publish a replacement.
