@@ -91,6 +91,9 @@ func openDatabase(
 	if err := checkManifestMarker(fs, path); err != nil {
 		return nil, err
 	}
+	if err := checkManifestGap(fs, path); err != nil {
+		return nil, err
+	}
 	scheduler := newCompactionScheduler(writableFS.abandoned)
 	options := newPebbleOptions(writableFS, scheduler, logger, onCorruption)
 	// Each Open adds a sublevel, so on a full disk a limit would force a compaction that cannot finish.
