@@ -142,6 +142,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of the routing client, delegated misses and early tickets](reviews/routed-reads-and-delegation.md)
 - [Routing and prewarming, model-tested](reviews/routing.md)
 - [Test of the S3 catalog's upkeep (model-tested)](reviews/s3-catalog-upkeep.md)
+- [Test of several S3 instances under faults (model-tested)](reviews/s3-instances-under-faults.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
 - [Test of S3's retries, clocks and retained content (model-tested)](reviews/s3-retries.md)
