@@ -8,7 +8,7 @@ A test of [bug 7300](../bugs/bug-7300-late-write-behind-a-proxy.md) and [bug 730
 - With 3 of 7 nodes upgraded from d74b435e, 24 clients kept adding and deleting references of a private blob with over 256 removals. In two runs, 31 of 75 anonymous reads got 503.
   None did with 0 or 7 upgraded nodes, or with 8 clients. The old nodes send no recent digests, so neither group is a quorum. A fix would be code for older nodes only, so the limit now names the upgrade.
 - A lead: of the seeds 731001 to 731200, `TestRandomFaultsWithLayouts/731135` reported a loss within the fault model, also at 1740bc73, before the fix of 7630. It did not repeat in every replay.
-  One shard had missed the upload, one had the only tombstone of a failed deletion, and a third was rolled back. The second had probably erased its pair, so that the report named a deleted blob. That was not confirmed.
+  One shard had missed the upload, one had the only tombstone of a failed deletion, and a third was rolled back. That is [bug 7790](../bugs/bug-7790-failed-deletion-erases-a-pair.md).
 
 ## Held
 
