@@ -60,6 +60,9 @@ func (s *service) buildVote(request *wire.LookupRequest) (*wire.Vote, error) {
 	if err := s.readVoteUnlessInDoubt(request, vote); err != nil {
 		return nil, err
 	}
+	if err := s.syncRemovals(request, vote); err != nil {
+		return nil, err
+	}
 	// An owner drops its index only in a later epoch, so an unchanged epoch shows that it was there.
 	// It also shows that every index sync of a later epoch finds the reservation here.
 	if s.getStamp().Epoch != vote.Epoch {

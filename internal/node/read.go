@@ -98,7 +98,9 @@ func (s *service) getReadStatus(request *wire.ReadRequest) (wire.ReadStatus, sto
 			status.Record = visible
 		}
 	// An owner drops its index only in a later epoch, so an unchanged epoch shows that it was there.
-	case visible == nil && isAuthoritative && !s.mayBeRevived(undecided, entry, request.Audience, commits, now) && s.getStamp().Epoch == epoch:
+	// Equal digests make a 404 final, so the records must be durable; see syncRemovals.
+	case visible == nil && isAuthoritative && !s.mayBeRevived(undecided, entry, request.Audience, commits, now) &&
+		(entry.Record == nil || s.store.SyncRecords(request.ID) == nil) && s.getStamp().Epoch == epoch:
 		status.State, status.Digest = wire.StateNone, wire.RecordDigest(entry.GetDigest())
 	default:
 		status.State = wire.StateUnknown

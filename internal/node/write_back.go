@@ -47,6 +47,19 @@ func addUnlistedRemoval(vote *wire.Vote, record *blob.Record) {
 	subtle.XORBytes(vote.UnlistedDigest[:], vote.UnlistedDigest[:], record.Signature[:])
 }
 
+// syncRemovals makes the removals that vote shows durable. A 404 counts this node as having them, and does not write them back
+// to it, although an index sync or a commit may have merged them only just now.
+func (s *service) syncRemovals(request *wire.LookupRequest, vote *wire.Vote) error {
+	hasRemovals := len(vote.Removals) > 0 || vote.UnlistedDigest != wire.RecordDigest{} || len(vote.RecentDigests) > 0
+	if request.Audience == nil {
+		hasRemovals = request.NeedsLiveRecord && !vote.IsLive && wire.IsRemoval(s.config.Agent.GetCommittee(), vote.Record)
+	}
+	if !hasRemovals || vote.Authoritative.IsEmpty() {
+		return nil
+	}
+	return s.store.SyncRecords(request.ID)
+}
+
 // mergeWriteBack makes the records of request.WriteBack durable.
 func (s *service) mergeWriteBack(request *wire.LookupRequest) error {
 	if len(request.WriteBack) == 0 {

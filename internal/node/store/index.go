@@ -197,6 +197,17 @@ func (x *index) dropPartition(partition int) {
 // refuses writes; the changes then stay in the buffer and become durable when it recovers.
 func (x *index) syncChanges() error { return x.syncSequence(x.getSequence()) }
 
+// syncEntry is syncChanges for the changes of blob id. It does no I/O if those are durable.
+func (x *index) syncEntry(id blob.ID) error {
+	x.mutex.RLock()
+	buffered := x.buffers[x.params.GetPartition(id)].entries[id]
+	x.mutex.RUnlock()
+	if buffered == nil {
+		return nil
+	}
+	return x.syncSequence(buffered.sequence)
+}
+
 // syncSequence is syncChanges for the changes up to the sequence number target.
 func (x *index) syncSequence(target uint64) error {
 	x.mutex.RLock()

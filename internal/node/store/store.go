@@ -179,6 +179,9 @@ func (s *Store) SetHandoverUrgency(urgency float64) { s.scheduler.SetUrgency(urg
 // Sync makes every change that was visible before the call durable. Concurrent calls share one fsync.
 func (s *Store) Sync() error { return s.syncWithCounters(0) }
 
+// SyncRecords makes the visible records of blob id durable. It does no I/O if they already are.
+func (s *Store) SyncRecords(id blob.ID) error { return s.index.syncEntry(id) }
+
 // SyncForAcknowledgement is Sync for changes on which another process will rely. It also makes every snapshot that
 // lacks them Old (invariant I9).
 func (s *Store) SyncForAcknowledgement() error { return s.syncWithCounters(s.index.getSequence()) }
