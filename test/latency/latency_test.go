@@ -82,7 +82,7 @@ func TestRebuildOfAZoneKeepsTheLatency(t *testing.T) {
 }
 
 func TestLeanRebuildOfANodeKeepsTheLatency(t *testing.T) {
-	requireLatencyPromise(t, 5782, "rebuild-node", "--duration=20s", "--seed=5784", "--set=read_back=false", "--set=cluster.layout=lean")
+	requireLatencyPromise(t, 5782, "rebuild-node", "--duration=20s", "--seed=5784", "--set=read_back=false")
 }
 
 func TestLaunchOnBusyCoresKeepsItsLatency(t *testing.T) {

@@ -45,7 +45,7 @@ type Cluster struct {
 	Standby int `yaml:"standby"`
 	// Zones is the number of failure domains, to which the nodes are assigned round-robin; 0 assigns none.
 	Zones int `yaml:"zones"`
-	// Layout is the storage layout: full or lean. Empty means full.
+	// Layout is the storage layout: full or lean.
 	Layout membership.StorageLayout `yaml:"layout"`
 	// RoundTrips delay packets, in the corpus upload too.
 	RoundTrips RoundTrips `yaml:"round_trips"`

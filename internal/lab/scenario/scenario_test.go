@@ -25,7 +25,7 @@ func TestFileOverridesOnlyWhatItNames(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("name: custom\nbase: launch\ncluster: {nodes: 16}\n"), 0o600))
 	s, err := Load(path, Options{Overrides: []string{"background.load=0.7", "windows=[]"}})
 	require.NoError(t, err)
-	require.Equal(t, Cluster{Nodes: 16, Standby: 10, LinkMbit: 50, MTU: 1500, Gateways: 2, CacheMB: 400}, s.Cluster)
+	require.Equal(t, Cluster{Nodes: 16, Standby: 10, Layout: "lean", LinkMbit: 50, MTU: 1500, Gateways: 2, CacheMB: 400}, s.Cluster)
 	require.Equal(t, 0.7, s.Background.Load)
 	require.Equal(t, 0.2, s.Background.RangeShare)
 	require.Len(t, s.Events, 2)

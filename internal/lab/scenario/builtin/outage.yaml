@@ -10,5 +10,6 @@ checks:
   - {metric: lost_blobs, max: 0, must: true}
   - {metric: error_percent, max: 0.1}
   - {metric: background_ratio, window: repair, max: 2.5}
+  # The target of the layout full.
   - {metric: repair_bytes_per_restored_byte, max: 1.5}
   - {metric: unfinished_handovers, max: 0}

@@ -6,6 +6,7 @@ warmup: 3s
 cluster:
   nodes: 100
   standby: 10
+  layout: lean
   link_mbit: 50
   mtu: 1500
   gateways: 2
