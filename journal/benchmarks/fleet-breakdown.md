@@ -173,3 +173,13 @@ the first routed run. No answer was wrong.
 - **Routing now hides starved gateways.** With gateways at up to 63% of steal time, no routed control run failed a read, against 7.8% before. A generator on a starved VM cannot receive its 1 Gbit/s. Its client sheds the excess and recovers,
   but two such generators are 1.6% of the reads, and set the p99. **So `fleet-routed` fails both runs,** and this network cannot show 160,000 reads/s.
 - **The typical read is unchanged:** 10 of its 14.4 ms are one copy on one link of 160 Mbit/s.
+
+## The question for the fourth full run
+
+All three tables are in the layout `full`, and new clusters are `lean`. One machine cannot show what 120 gateways cost each other, or their memory with 1,100 nodes. So, in `lean`, on VMs as they come, and with the generators on VMs of their own:
+
+1. Where does the time of `fleet` go, and is the second peak after the epoch's start gone?
+2. Do fills pay at full size? The same run with a build that never fills decides that.
+3. At what rate does the routed fleet give way, and what gives way first?
+
+A twentieth of the fleet checks the scripts first.
