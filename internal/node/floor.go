@@ -42,15 +42,18 @@ func getDiskUrgency(current *committee.Committee, now time.Time) float64 {
 func (n *Node) runHandoverFloor(ctx context.Context) {
 	for wait.Sleep(ctx, floorInterval) {
 		var floor, urgency float64
+		running := n.service.Load()
 		// A pre-copy for the next epoch has the same class, but not this deadline.
-		if n.hasHandover.Load() {
-			current, now := n.config.Agent.GetView().Committee, n.config.Now()
+		if running != nil && n.hasHandover.Load() {
+			roles := running.reconciler.GetRoles()
+			current := roles.View.Committee
+			now := current.StartTime.Add(running.reconciler.GetEpochAge(roles))
 			floor, urgency = getHandoverFloor(current, now), getDiskUrgency(current, now)
 		}
 		n.config.Endpoint.SetHandoverFloor(floor)
 		n.config.Endpoint.GetBackgroundPacer().MeasureBaseline()
-		if current := n.service.Load(); current != nil {
-			current.store.SetHandoverUrgency(urgency)
+		if running != nil {
+			running.store.SetHandoverUrgency(urgency)
 		}
 	}
 }

@@ -158,7 +158,6 @@ func TestGatewayWhoseClockIsBehindStarvesNoOtherGateway(t *testing.T) {
 // The source answers one call in 3 s, which meets the deadline.
 func TestControllerWhoseClockIsBehindCausesNoBypassOfASource(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7734)
 	config := newLeanScriptConfig()
 	config.prepare = func(w *world) { w.controllerClock.offset.Store(int64(-2 * time.Hour)) }
 	runWorld(t, config, func(w *world) {

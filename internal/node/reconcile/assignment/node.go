@@ -101,6 +101,13 @@ func (n *Node) GetRoles() *Roles {
 	return current
 }
 
+// GetEpochAge returns the time since the start of the epoch of current. The local wall clock has no part in it, because the
+// leader's clock has set the committee's StartTime and Deadline.
+func (n *Node) GetEpochAge(current *Roles) time.Duration {
+	// A leader whose clock has gone back must not postpone the deadline.
+	return max(n.Agent.GetControllerTime().Sub(current.View.Committee.StartTime), current.GetAge())
+}
+
 // RunLoop calls step until ctx ends: after each view change and its Roles.DeferredUntil, each signal on wake, which may be nil, and the
 // delay that step returned.
 func (n *Node) RunLoop(ctx context.Context, wake <-chan struct{}, step func(context.Context, *Roles) time.Duration) {

@@ -36,8 +36,7 @@ func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	}
 	b.forecastAt = time.Now()
 	c := current.View.Committee
-	// A clock that is behind the controller's must not postpone the bypass.
-	elapsed := max(b.Now().Sub(c.StartTime), current.GetAge())
+	elapsed := b.GetEpochAge(current)
 	allowed := cmp.Or(b.SlowSourceTimeout, c.Deadline.Sub(c.StartTime))
 	// In a reshuffle, all uplinks already carry handover, and the next one may follow long before the deadline.
 	// The repair of a lean blob transfers f + 1 times its size, which outweighs that.
