@@ -154,7 +154,12 @@ func (g *Generator) performUpload(ctx context.Context, request *workload.Request
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	err := g.Client.uploadBlob(ctx, int(request.Route), request.Blob)
+	size := float64(request.Length)
+	g.Recorder.Record(g.Recorder.StartTime.Add(request.At), func(interval *measure.Interval) {
+		interval.Counters[measure.OfferedUploadBytes] += size
+	})
 	if err == nil {
+		g.Recorder.Record(time.Now(), func(interval *measure.Interval) { interval.Counters[measure.UploadedBytes] += size })
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.Uploaded = append(g.Uploaded, request.Blob)

@@ -70,7 +70,10 @@ const (
 	CacheHits      Counter = "cache_hits"
 	DeliveredBytes Counter = "delivered_bytes"
 	// StripeBytes is DeliveredBytes with each range extended to the stripes that it touches.
-	StripeBytes Counter = "stripe_bytes"
+	StripeBytes   Counter = "stripe_bytes"
+	UploadedBytes Counter = "uploaded_bytes"
+	// OfferedUploadBytes counts in the second of the scheduled send.
+	OfferedUploadBytes Counter = "offered_upload_bytes"
 )
 
 // Counters of streams, in the second of their start, and of noise.

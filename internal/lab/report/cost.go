@@ -42,7 +42,7 @@ func addTransferMetrics(metrics map[string]Value, result *measure.Result, run *m
 	}
 	linkPercent, corePercent := computeIdleLinkPercent(result, run), notMeasured
 	// With other load than the background, the control run does not say what the reads take.
-	if s := result.Scenario; result.Control != nil && !s.Crowd.IsSet() && !s.Streams.IsSet() && len(s.Noise) == 0 {
+	if s := result.Scenario; result.Control != nil && !s.Crowd.IsSet() && !s.Streams.IsSet() && s.Uploads.Load == 0 && len(s.Noise) == 0 {
 		activeCount := 0
 		for second := range run.Seconds {
 			if isActive(second) {

@@ -9,6 +9,7 @@
 //   - wrong_answers: Responses with a wrong byte, a wrong length, 404 for a saved blob, or content for an expired one.
 //   - late_stream_percent: Streams that failed, or took over 1.25 times their bytes over their rate, plus 2 s.
 //   - stream_wait_p99_ms: p99 of each stream's longest wait for its next 250 ms of bytes, the first included.
+//   - uploaded_percent: The bytes of the uploads that succeeded in a window, as a share of those scheduled in it.
 //   - not_found_cost_ratio: The node CPU that the test run adds per 404, over the control run's per read.
 //   - gateway_overhead_mib: The largest resident size of a gateway, less its cache.
 //   - disk_read_load_percent: The bytes that nodes read from the device in the control run, as a share of its rate of

@@ -29,6 +29,7 @@ type Scenario struct {
 	Background Background `yaml:"background"`
 	Crowd      Crowd      `yaml:"crowd"`
 	Streams    Streams    `yaml:"streams"`
+	Uploads    Uploads    `yaml:"uploads"`
 	Noise      []Noise    `yaml:"noise"`
 	Retries    Retries    `yaml:"retries"`
 	Events     []Event    `yaml:"events"`
@@ -180,6 +181,14 @@ type Streams struct {
 	RandomOffset bool `yaml:"random_offset"`
 }
 
+// Uploads is additional uploads, of log-uniform size, in the test run only.
+type Uploads struct {
+	// Load is the fraction of the nodes' downlinks that the encoded blobs take.
+	Load  float64 `yaml:"load"`
+	MinKB float64 `yaml:"min_kb"`
+	MaxKB float64 `yaml:"max_kb"`
+}
+
 // NoiseKind is what a noisy client sends.
 type NoiseKind string
 
@@ -317,7 +326,7 @@ func (d Demand) IsSet() bool { return d.Load > 0 || d.RequestsPerSecond > 0 }
 
 // HasTestRun reports whether the test run differs from the control run.
 func (s *Scenario) HasTestRun() bool {
-	return s.Crowd.IsSet() || s.Streams.IsSet() || len(s.Noise) > 0 || len(s.Events) > 0 || s.Aging.Rotations > 0
+	return s.Crowd.IsSet() || s.Streams.IsSet() || s.Uploads.Load > 0 || len(s.Noise) > 0 || len(s.Events) > 0 || s.Aging.Rotations > 0
 }
 
 // IsSet reports whether there are any clients.

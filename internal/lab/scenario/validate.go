@@ -44,6 +44,7 @@ func (s *Scenario) validate() error {
 		checkRange("aging.rotations", s.Aging.Rotations, 0, 10_000),
 		s.validateRoundTrips(),
 		s.validateStreams(),
+		s.validateUploads(),
 		s.validateDemand("crowd", s.Crowd.Demand),
 		checkRange("crowd.fresh_blobs", s.Crowd.FreshBlobs, 0, 100_000),
 		checkRange("crowd.clips", s.Crowd.Clips, 0, s.Crowd.FreshBlobs),
@@ -163,6 +164,18 @@ func (s *Scenario) validateStreams() error {
 		checkRange("streams.size_mb", streams.SizeMB, 0.001, 1e6),
 		checkRange("streams.min_mb", streams.MinMB, 0.1, streams.MaxMB),
 		checkRange("streams.max_mb", streams.MaxMB, 0.1, 4000), checkRange("streams.zipf", streams.Zipf, 0, 5))
+}
+
+func (s *Scenario) validateUploads() error {
+	uploads := s.Uploads
+	if uploads.Load == 0 {
+		return nil
+	}
+	if s.Cluster.LinkMbit == 0 {
+		return errors.New("uploads.load is a share of the downlinks, but cluster.link_mbit is 0")
+	}
+	return errors.Join(checkRange("uploads.load", uploads.Load, 0, 100),
+		checkRange("uploads.min_kb", uploads.MinKB, 1, uploads.MaxKB), checkRange("uploads.max_kb", uploads.MaxKB, 1, 4e6))
 }
 
 func (s *Scenario) validateNoise(name string, noise Noise) error {

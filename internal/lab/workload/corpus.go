@@ -26,6 +26,7 @@ const (
 	streamLargeBlobs
 	streamStreams
 	streamNoise
+	streamUploads
 )
 
 // Blob is one blob of the workload. Its content is a function of the seed and Number.

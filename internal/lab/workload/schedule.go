@@ -53,6 +53,7 @@ func (w *Workload) BuildSchedule(isTest bool, share Share) ([]Request, error) {
 	requests = w.appendBackground(requests, w.newRandom(streamBackground), 0, s.Duration)
 	if isTest {
 		requests = w.appendNoise(w.appendStreams(w.appendCrowd(requests)))
+		requests = w.appendUploads(requests)
 		slices.SortFunc(requests, func(a, b Request) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Route, b.Route)) })
 	}
 	var selected []Request
