@@ -16,7 +16,7 @@ func listDelayedPaths(roundTrips scenario.RoundTrips, config network.Config) []n
 	}
 	return slices.DeleteFunc([]network.Path{
 		{Source: nodes, Destination: nodes, Delay: roundTrips.NodeToNode / 2},
-		{Source: gateways, Destination: nodes, Delay: roundTrips.GatewayToNode},
+		{Source: gateways, Destination: nodes, Delay: roundTrips.GatewayToNode, Spread: roundTrips.GatewayToNodeSpread},
 		{Source: router, Destination: gateways, Delay: roundTrips.EdgeToGateway},
-	}, func(path network.Path) bool { return path.Delay == 0 })
+	}, func(path network.Path) bool { return path.Delay+path.Spread == 0 })
 }

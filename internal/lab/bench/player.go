@@ -41,6 +41,8 @@ func (p *player) startEvents(ctx context.Context, faults, measurements *errgroup
 			measurements.Go(func() error { return p.playNodeLoss(ctx, event) })
 		case scenario.Freeze:
 			faults.Go(func() error { p.playFreeze(ctx, event); return nil })
+		case scenario.RemoveCores:
+			faults.Go(func() error { return p.playCoreRemoval(ctx, event) })
 		case scenario.SlowGateway:
 			faults.Go(func() error { return p.playSlowGateway(ctx, event) })
 		default:

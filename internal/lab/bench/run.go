@@ -84,7 +84,7 @@ func (b *bench) performRun(ctx context.Context, plan *runPlan) (*measure.Run, er
 	if b.workload != nil {
 		generator := load.Generator{
 			Client: b.client, Retries: plan.retries, Recorder: recorder, Logger: b.Logger,
-			StripeSize: int64(b.testbed.Cluster.Spec.Params.StripeSize),
+			StripeSize: int64(b.testbed.Cluster.Spec.Params.StripeSize), ListLiveReads: b.workload.ListLiveReads,
 		}
 		if concurrency := s.Background.Concurrency; concurrency > 0 && len(plan.requests) > 0 {
 			loopContext, cancel := context.WithDeadline(ctx, recorder.StartTime.Add(s.Duration))

@@ -36,6 +36,8 @@ type Generator struct {
 	Logger     *slog.Logger
 	// Deadline, unless zero, is the time after which attempts fail unsent.
 	Deadline time.Time
+	// ListLiveReads returns the reads that follow a live upload.
+	ListLiveReads func(upload workload.Request, certificateTime time.Duration) []workload.Request
 
 	// tasks includes attempts that an upper layer has abandoned.
 	tasks                            sync.WaitGroup
@@ -54,6 +56,13 @@ func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
 	defer raisePriority()()
 	g.FailureCauses, g.Breakdown = map[string]int64{}, measure.Breakdown{}
 	ctx, cancel := context.WithCancel(ctx)
+	g.sendRequests(ctx, requests)
+	cancel()
+	g.tasks.Wait()
+}
+
+// sendRequests starts each request at its time, and waits for all. They are in order of time.
+func (g *Generator) sendRequests(ctx context.Context, requests []workload.Request) {
 	var pending sync.WaitGroup
 	for index := range requests {
 		if !wait.SleepUntil(ctx, g.Recorder.StartTime.Add(requests[index].At)) {
@@ -62,8 +71,6 @@ func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
 		pending.Go(func() { g.performRequest(ctx, &requests[index]) })
 	}
 	pending.Wait()
-	cancel()
-	g.tasks.Wait()
 }
 
 // RunClosedLoop keeps concurrency requests outstanding until ctx ends, cycling through requests.
@@ -139,6 +146,9 @@ func (g *Generator) performRequest(ctx context.Context, request *workload.Reques
 			interval.Counters[measure.NotFoundAnswers]++
 		}
 	})
+	if result.err == nil && request.IsLive {
+		g.sendRequests(ctx, g.ListLiveReads(*request, endTime.Sub(g.Recorder.StartTime)))
+	}
 	if result.err == nil && request.Kind != measure.Upload && request.Kind != measure.Stream &&
 		request.Blob != nil && !request.Blob.IsAbsent {
 		firstByte := request.Offset / g.StripeSize * g.StripeSize

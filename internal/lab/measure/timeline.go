@@ -13,6 +13,8 @@ type Kind uint8
 const (
 	Whole Kind = iota
 	Range
+	// Live is a read of a blob that has just been uploaded.
+	Live
 	Crowd
 	Upload
 	// Stream is a read at the client's rate. Its latency is its longest wait for bytes.

@@ -23,12 +23,18 @@ const (
 	maxPacketBytes = 1<<16 + 64
 	// maxDelayedPackets is 100 ms of 3.6 Gbit/s in packets of 1,500 bytes. The kernel queues as many, and then drops.
 	maxDelayedPackets = 30_000
+	// spreadStepCount is the number of different delays on a path with a spread.
+	spreadStepCount = 5
+	// hostByteOffset is the offset of the last byte of the IPv4 destination, behind the virtio header.
+	hostByteOffset = 10 + 19
 )
 
 // Path selects packets to hosts, and says how long they are delayed.
 type Path struct {
 	Source, Destination netip.Prefix
 	Delay               time.Duration
+	// Spread adds between none and all of itself to Delay, depending on the destination address.
+	Spread time.Duration
 }
 
 // GetHostPrefix returns the addresses of Network.Hosts.
@@ -82,9 +88,7 @@ func (n *Network) AddDelayLine(path Path) error {
 	if err != nil {
 		return fmt.Errorf("configure %s: %w", link.Name, err)
 	}
-	packets := make(chan delayedPacket, maxDelayedPackets)
-	go line.receivePackets(packets, path.Delay)
-	go line.sendPackets(packets)
+	go line.receivePackets(path)
 	delayedRule, pathRule := netlink.NewRule(), netlink.NewRule()
 	delayedRule.Priority, delayedRule.IifName, delayedRule.Table = delayedRulePriority, link.Name, unix.RT_TABLE_MAIN
 	pathRule.Priority, pathRule.Table = pathRulePriority, table
@@ -122,15 +126,25 @@ func enableOffloads(device *os.File) error {
 	return errors.Join(controlErr, err)
 }
 
-func (l *delayLine) receivePackets(packets chan<- delayedPacket, delay time.Duration) {
-	defer close(packets)
+func (l *delayLine) receivePackets(path Path) {
+	queues := make([]chan delayedPacket, 1)
+	if path.Spread > 0 {
+		queues = make([]chan delayedPacket, spreadStepCount)
+	}
+	for step := range queues {
+		queues[step] = make(chan delayedPacket, maxDelayedPackets)
+		defer close(queues[step])
+		go l.sendPackets(queues[step])
+	}
 	buffer := make([]byte, maxPacketBytes)
 	for {
 		size, err := l.device.Read(buffer)
 		if err != nil {
 			return
 		}
-		packets <- delayedPacket{slices.Clone(buffer[:size]), time.Now().Add(delay)}
+		step := int(buffer[hostByteOffset]) % len(queues)
+		delay := path.Delay + path.Spread*time.Duration(step)/(spreadStepCount-1)
+		queues[step] <- delayedPacket{slices.Clone(buffer[:size]), time.Now().Add(delay)}
 	}
 }
 

@@ -5,6 +5,7 @@
 //
 //   - background_ratio, cold_ratio: p99 of the background reads, or of the cold ones, over the control run's.
 //   - crowd_ratio: p99 of the crowd's reads over the control run's cold p99.
+//   - live_ratio: p99 of the reads of blobs that have just been uploaded, over the control run's.
 //   - cache_ratio: The control run's background p99 over that of the run without caches.
 //   - wrong_answers: Responses with a wrong byte, a wrong length, 404 for a saved blob, or content for an expired one.
 //   - late_stream_percent: Streams that failed, or took over 1.25 times their bytes over their rate, plus 2 s.
@@ -24,8 +25,8 @@
 //   - retry_amplification: node_bytes_per_byte over that of the run without retries.
 //   - refusal_max_ms, unanswered_attempt_percent: The slowest 503, and the attempts that timed out, among those that no
 //     freeze can have delayed.
-//   - recovery_seconds: Time from the crowd's end until every later second has no failed read and at most twice the
-//     control run's p90.
+//   - recovery_seconds: Time from the end of the crowd or of remove_cores until every later second has no failed read
+//     and at most twice the control run's p90.
 //   - handover_time_ratio: Time until all receivers without a fault hold their data, over the time that an average
 //     receiver's link needs for its share.
 //   - idle_capacity_used_percent: While a handover runs, its traffic and that of repair as a share of the uplink

@@ -19,7 +19,8 @@ func isSmall(group measure.Group) bool  { return isRead(group) && group.Size != 
 func isCrowd(group measure.Group) bool  { return isSmall(group) && group.Kind == measure.Crowd }
 func isCold(group measure.Group) bool   { return isBackground(group) && group.IsCold }
 
-func isBackground(group measure.Group) bool { return isSmall(group) && group.Kind != measure.Crowd }
+func isBackground(group measure.Group) bool { return isSmall(group) && group.Kind <= measure.Range }
+func isLive(group measure.Group) bool       { return isSmall(group) && group.Kind == measure.Live }
 
 func isHit(group measure.Group) bool  { return isSmall(group) && group.IsCacheHit }
 func isMiss(group measure.Group) bool { return isSmall(group) && !group.IsCacheHit }
@@ -112,6 +113,9 @@ func computeWindowMetrics(result *measure.Result, start, end int) map[string]Val
 		"slowest_read_ms":           getQuantile(total, isSmall, 1),
 		"hit_p50_ms":                getQuantile(total, isHit, 0.5),
 		"miss_p50_ms":               getQuantile(total, isMiss, 0.5),
+		"control_live_p99_ms":       getP99(control, isLive),
+		"live_p99_ms":               getP99(total, isLive),
+		"live_ratio":                divide(getP99(test, isLive), getReference(isLive, 0.99)),
 		"crowd_p99_ms":              getP99(test, isCrowd),
 		"background_ratio":          divide(getP99(test, isBackground), getReference(isBackground, 0.99)),
 		"background_p99_9_ratio": divide(getQuantile(test, isBackground, 0.999),
@@ -256,16 +260,21 @@ func splitUplinkBytes(interval *measure.Interval) map[string]float64 {
 	return map[string]float64{unclassified: interval.Counters[measure.UplinkBytes]}
 }
 
-// computeRecoverySeconds returns the time from the crowd's end until every later second is normal:
+// computeRecoverySeconds returns the time from the end of the crowd or of remove_cores until every later second is normal:
 // no failed read, and a p90 of at most twice the control run's. One second has too few reads for a p99.
 func computeRecoverySeconds(result *measure.Result) Value {
-	crowdEnd := int(result.Scenario.Crowd.End / time.Second)
-	if result.Control == nil || result.Test == nil || crowdEnd == 0 {
+	overloadEnd := int(result.Scenario.Crowd.End / time.Second)
+	for _, event := range result.Scenario.Events {
+		if event.Action == scenario.RemoveCores {
+			overloadEnd = max(overloadEnd, int((event.At+event.For)/time.Second))
+		}
+	}
+	if result.Control == nil || result.Test == nil || overloadEnd == 0 {
 		return notMeasured
 	}
 	limit := 2 * result.Control.Sum(selectAll).SelectLatency(isBackground).GetQuantile(0.9)
 	seconds := result.Test.Seconds
-	for second := len(seconds) - 1; second >= crowdEnd; second-- {
+	for second := len(seconds) - 1; second >= overloadEnd; second-- {
 		latency := seconds[second].SelectLatency(isBackground)
 		if latency.GetFailureCount() == 0 && !(latency.GetQuantile(0.9) > limit) {
 			continue
@@ -273,7 +282,7 @@ func computeRecoverySeconds(result *measure.Result) Value {
 		if second == len(seconds)-1 {
 			return Value(math.Inf(1))
 		}
-		return Value(second + 1 - crowdEnd)
+		return Value(second + 1 - overloadEnd)
 	}
 	return 0
 }

@@ -217,6 +217,7 @@ var latencyRows = []struct {
 	{"background, < 10 MB", func(g measure.Group) bool { return isBackground(g) && g.Size == measure.Below10MB }},
 	{"background, ranges", func(g measure.Group) bool { return isRead(g) && g.Kind == measure.Range }},
 	{"crowd", isCrowd},
+	{"just uploaded", isLive},
 	{"reads above 10 MB", func(g measure.Group) bool { return isRead(g) && g.Size == measure.Large }},
 	{"uploads", isUpload},
 	{"streams, longest wait", isStream},

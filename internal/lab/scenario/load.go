@@ -196,6 +196,7 @@ func (s *Scenario) applyScale(scale float64) {
 	}
 	s.Background.RequestsPerSecond *= scale
 	s.Crowd.RequestsPerSecond *= scale
+	s.Live.BlobsPerSecond *= scale
 	s.Deviations = append(s.Deviations, fmt.Sprintf("scaled by %g", scale))
 }
 

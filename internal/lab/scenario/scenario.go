@@ -28,6 +28,7 @@ type Scenario struct {
 	Aging      Aging      `yaml:"aging"`
 	Background Background `yaml:"background"`
 	Crowd      Crowd      `yaml:"crowd"`
+	Live       Live       `yaml:"live"`
 	Streams    Streams    `yaml:"streams"`
 	Uploads    Uploads    `yaml:"uploads"`
 	Noise      []Noise    `yaml:"noise"`
@@ -90,6 +91,8 @@ type RoundTrips struct {
 	NodeToNode time.Duration `yaml:"node_to_node"`
 	// GatewayToNode also applies to the controller, unless the gateways have links.
 	GatewayToNode time.Duration `yaml:"gateway_to_node"`
+	// GatewayToNodeSpread adds between none and all of itself to GatewayToNode, depending on the node.
+	GatewayToNodeSpread time.Duration `yaml:"gateway_to_node_spread"`
 	// EdgeToGateway needs gateway links.
 	EdgeToGateway time.Duration `yaml:"edge_to_gateway"`
 }
@@ -159,6 +162,15 @@ type Crowd struct {
 	End time.Duration `yaml:"end"`
 	// Prewarm loads and pins the crowd's blobs before the test run, as gimbal prewarm does.
 	Prewarm bool `yaml:"prewarm"`
+}
+
+// Live is uploads in every run, each of which is read once through every gateway soon after its certificate.
+type Live struct {
+	BlobsPerSecond float64 `yaml:"blobs_per_second"`
+	// MaxKB truncates the sizes, which are those of the corpus.
+	MaxKB float64 `yaml:"max_kb"`
+	// The time from the certificate to each read is uniform between 0 and MaxReadDelay.
+	MaxReadDelay time.Duration `yaml:"max_read_delay"`
 }
 
 // Streams is clients that read large blobs at their own rate, in the test run only. Each client begins its next
@@ -255,6 +267,8 @@ const (
 	CutOff Action = "cut_off"
 	// SlowGateway divides the last gateway's link rate by Amount.
 	SlowGateway Action = "slow_gateway"
+	// RemoveCores takes Share of the cluster's cores from all its processes.
+	RemoveCores Action = "remove_cores"
 )
 
 // Selector names nodes that a fault must include.
@@ -270,7 +284,7 @@ const (
 type Event struct {
 	Action Action        `yaml:"action"`
 	At     time.Duration `yaml:"at"`
-	// Until ends a fault or a series of reshuffles; 0 is the end of the run. For a freeze, use For.
+	// Until ends a fault or a series of reshuffles; 0 is the end of the run. For freeze and remove_cores, use For.
 	Until time.Duration `yaml:"until,omitempty"`
 	For   time.Duration `yaml:"for,omitempty"`
 	// Every is the period after which a fault moves to another set of nodes.

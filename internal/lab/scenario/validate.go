@@ -43,6 +43,7 @@ func (s *Scenario) validate() error {
 		s.validateClosedLoop(),
 		checkRange("aging.rotations", s.Aging.Rotations, 0, 10_000),
 		s.validateRoundTrips(),
+		s.Live.validate(),
 		s.validateStreams(),
 		s.validateUploads(),
 		s.validateDemand("crowd", s.Crowd.Demand),
@@ -108,7 +109,7 @@ func (c Cluster) validate() error {
 }
 
 func (s *Scenario) validateClosedLoop() error {
-	if s.Background.Concurrency > 0 && (s.Background.UploadShare > 0 || s.HasTestRun()) {
+	if s.Background.Concurrency > 0 && (s.Background.UploadShare > 0 || s.Live.BlobsPerSecond > 0 || s.HasTestRun()) {
 		return errors.New("background.concurrency needs a scenario without uploads and without a test run")
 	}
 	return checkRange("background.concurrency", s.Background.Concurrency, 0, 10_000)
@@ -124,6 +125,7 @@ func (s *Scenario) validateRoundTrips() error {
 	}
 	return errors.Join(checkRange("cluster.round_trips.node_to_node", roundTrips.NodeToNode, 0, time.Second),
 		checkRange("cluster.round_trips.gateway_to_node", roundTrips.GatewayToNode, 0, time.Second),
+		checkRange("cluster.round_trips.gateway_to_node_spread", roundTrips.GatewayToNodeSpread, 0, time.Second),
 		checkRange("cluster.round_trips.edge_to_gateway", roundTrips.EdgeToGateway, 0, time.Second))
 }
 
@@ -146,6 +148,14 @@ func (s *Scenario) validateDemand(name string, demand Demand) error {
 	return errors.Join(checkRange(name+".load", demand.Load, 0, 100),
 		checkRange(name+".requests_per_second", demand.RequestsPerSecond, 0, 1e6),
 		checkRange(name+".batch_size", demand.BatchSize, 1, 1000))
+}
+
+func (l Live) validate() error {
+	if l == (Live{}) {
+		return nil
+	}
+	return errors.Join(checkRange("live.blobs_per_second", l.BlobsPerSecond, 0, 10_000),
+		checkRange("live.max_kb", l.MaxKB, 0.1, 10_000), checkRange("live.max_read_delay", l.MaxReadDelay, 0, time.Minute))
 }
 
 func (s *Scenario) validateStreams() error {
@@ -198,7 +208,7 @@ func (s *Scenario) validateInterval(name string, start, end time.Duration) error
 func (s *Scenario) validateEvent(name string, event Event) error {
 	errs := []error{
 		checkChoice(name+".action", event.Action, Replace, Reshuffle, SlowLink, SlowUplink, Stutter, SlowDisk,
-			PacketLoss, Kill, Pause, Freeze, LoseDisks, LoseNodes, LoseZone, CutOff, SlowGateway),
+			PacketLoss, Kill, Pause, Freeze, LoseDisks, LoseNodes, LoseZone, CutOff, SlowGateway, RemoveCores),
 		checkRange(name+".notice", event.Notice, 0, s.Duration),
 		s.validateInterval(name, event.At, event.Until),
 		checkChoice(name+".include", event.Include, "", IncludeBusiest, IncludeSource),
@@ -232,7 +242,7 @@ func (s *Scenario) validateEvent(name string, event Event) error {
 		errs = append(errs, checkRange(name+".amount", event.Amount, 0.01, 0.99))
 	case SlowDisk, PacketLoss:
 		errs = append(errs, checkRange(name+".amount", event.Amount, 0.01, 100))
-	case Freeze:
+	case Freeze, RemoveCores:
 		errs = append(errs, checkRange(name+".for", event.For, time.Millisecond, time.Hour))
 	}
 	return errors.Join(errs...)

@@ -27,6 +27,7 @@ const (
 	streamStreams
 	streamNoise
 	streamUploads
+	streamLive
 )
 
 // Blob is one blob of the workload. Its content is a function of the seed and Number.

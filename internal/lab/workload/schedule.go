@@ -30,6 +30,8 @@ type Request struct {
 	Address            uint16
 	Kind               measure.Kind
 	IsCold, IsImpaired bool
+	// IsLive marks an upload whose certificate is followed by the reads of ListLiveReads.
+	IsLive bool
 }
 
 // Share selects the requests of one load generator among Count.
@@ -41,7 +43,7 @@ type Share struct{ Index, Count int }
 func (w *Workload) BuildSchedule(isTest bool, share Share) ([]Request, error) {
 	s := w.scenario
 	backgroundRate, crowdRate := w.GetBackgroundRate(), w.GetCrowdRate()
-	requestCount := (backgroundRate + crowdRate) * (s.Warmup + s.Duration).Seconds()
+	requestCount := (backgroundRate + s.Live.BlobsPerSecond + crowdRate) * (s.Warmup + s.Duration).Seconds()
 	for _, noise := range s.Noise {
 		requestCount += w.getNoiseRate(noise) * (s.GetEnd(noise.End) - noise.Start).Seconds()
 	}
@@ -51,9 +53,12 @@ func (w *Workload) BuildSchedule(isTest bool, share Share) ([]Request, error) {
 	requests := make([]Request, 0, int(requestCount*1.01))
 	requests = w.appendBackground(requests, w.newRandom(streamWarmup), -s.Warmup, 0)
 	requests = w.appendBackground(requests, w.newRandom(streamBackground), 0, s.Duration)
+	requests = w.appendLiveUploads(requests)
 	if isTest {
 		requests = w.appendNoise(w.appendStreams(w.appendCrowd(requests)))
 		requests = w.appendUploads(requests)
+	}
+	if isTest || s.Live.BlobsPerSecond > 0 {
 		slices.SortFunc(requests, func(a, b Request) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Route, b.Route)) })
 	}
 	var selected []Request
