@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/lab/history"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // storeBlobWithoutD returns a blob with pairs on A, B and C. No pair is copied or rebuilt until the next filter.
@@ -44,7 +44,6 @@ func TestBlobSurvivesAMissedUploadAHandoverAndADiskLoss(t *testing.T) {
 
 // The deletion reaches only C, whose index no other node reads afterwards. It may take effect or not, but not in part.
 func TestFailedDeletionOnAFormerOwnerLeavesNoLostBlob(t *testing.T) {
-	knownbug.ExpectFailure(t, 7790)
 	runScript(t, func(t *testing.T, s script) {
 		b := s.storeBlobWithoutD()
 		s.refuseMessages(func(m message) bool {
@@ -53,6 +52,26 @@ func TestFailedDeletionOnAFormerOwnerLeavesNoLostBlob(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newOperation(history.Delete, alice)))
 		s.replaceCAndWipeA()
 		require.Contains(t, []int{http.StatusOK, http.StatusNotFound}, s.reader.readBlob(b))
+		s.finishScript()
+	})
+}
+
+// The deletion reaches only E, which has taken over the slot of C and has not yet copied its pair.
+func TestFailedDeletionOnANewOwnerReleasesNoPair(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.storeBlobWithoutD()
+		s.moveSlots("C", "E")
+		s.advanceTime(10 * time.Second)
+		s.refuseMessages(func(m message) bool {
+			return m.isTransfer() || m.isTo("E") && m.method == wire.MethodListRecords || m.isWrite() && !m.isTo("E")
+		})
+		require.Equal(t, http.StatusServiceUnavailable, s.writer.sendOperation(b, newOperation(history.Delete, alice)))
+		s.advanceTime(time.Minute)
+		require.True(t, s.holdsPair('C', b))
+		s.clearFilter()
+		s.advanceTime(2 * time.Minute)
+		require.False(t, s.holdsPair('C', b), "the tombstone has spread")
+		require.Equal(t, http.StatusNotFound, s.reader.readBlob(b))
 		s.finishScript()
 	})
 }

@@ -16,6 +16,8 @@ type CheckRequest struct {
 	IsRefuted bool `cbor:"3,keyasint,omitempty"`
 	// WithReplaced asks for CheckReply.Replaced.
 	WithReplaced bool `cbor:"4,keyasint,omitempty"`
+	// NeedsAcknowledgement asks that a record which a synced index does not lack is durable, and was held in the reply's epoch.
+	NeedsAcknowledgement bool `cbor:"5,keyasint,omitempty"`
 	// AreOld means that Records are below the floor, and asks for CheckReply.HasKey instead of IsLacking.
 	AreOld bool `cbor:"110,keyasint,omitempty"`
 }

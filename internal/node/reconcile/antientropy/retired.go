@@ -228,6 +228,8 @@ func (s *Syncer) CheckRecords(request wire.CheckRequest) (reply wire.CheckReply,
 			reply.Replaced = append(reply.Replaced, slices.DeleteFunc(replaced, isDropped)...)
 		}
 	}
-	reply.HasReplaced = request.WithReplaced
-	return reply, nil
+	if reply.HasReplaced = request.WithReplaced; request.NeedsAcknowledgement {
+		err = s.acknowledgeRecords(request, &reply)
+	}
+	return reply, err
 }

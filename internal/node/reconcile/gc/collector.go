@@ -50,7 +50,7 @@ type Collector struct {
 	// maxExpiryTime is the highest Retention.getExpiryTime since DetectClockReversal last returned true.
 	maxExpiryTime atomic.Int64
 
-	dropSignal chan struct{}
+	dropSignal, erasureSignal chan struct{}
 
 	mutex     sync.Mutex
 	schedules []partitionSchedule
@@ -61,6 +61,7 @@ func New(node *assignment.Node, pendingTimeout time.Duration) *Collector {
 	c := &Collector{
 		Node: node, pendingTimeout: pendingTimeout, createdAt: time.Now(), wakeSignal: make(chan struct{}, 1),
 		dropSignal:     make(chan struct{}, 1),
+		erasureSignal:  make(chan struct{}, 1),
 		schedules:      make([]partitionSchedule, node.Params.PartitionCount),
 		scannedEntries: node.Metrics.ScannedEntries.WithLabelValues("collection"),
 	}
@@ -162,6 +163,7 @@ func (c *Collector) collectTimedOutRanges(ctx context.Context) {
 
 // collectPartition examines the ranges of partition that are due at now, and calls afterBatch after each batch.
 func (c *Collector) collectPartition(ctx context.Context, partition int, now dueTimes, afterBatch func()) {
+	c.collectConfirmedBlobs(partition)
 	c.mutex.Lock()
 	dueRanges := c.schedules[partition].listDueRanges(now)
 	c.mutex.Unlock()
@@ -169,6 +171,7 @@ func (c *Collector) collectPartition(ctx context.Context, partition int, now due
 		batchSize := c.getBatchSize(partition, dueRanges)
 		c.collectRanges(ctx, partition, dueRanges[:batchSize], now)
 		dueRanges = dueRanges[batchSize:]
+		c.collectConfirmedBlobs(partition)
 		afterBatch()
 	}
 }

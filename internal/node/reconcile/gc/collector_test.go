@@ -79,7 +79,7 @@ func TestBatchKeepsThePairsOfLiveAndPendingBlobs(t *testing.T) {
 				require.NoError(t, collector.MarkUploadPending(id, record.Reference, record.GetRank()+1))
 			}
 		}
-		go collector.Run(t.Context())
+		startCollector(t, collector)
 		time.Sleep(2 * retryDelay)
 		require.Equal(t, len(ids), index.GetPairCount(0, 0), "the index is not fresh")
 

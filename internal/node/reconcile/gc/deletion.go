@@ -20,14 +20,19 @@ const (
 // collectBlobs calls deleteBatch for the sorted ids of partition, and pauses after each batch.
 func (c *Collector) collectBlobs(ctx context.Context, partition int, ids []blob.ID) {
 	for batch := range slices.Chunk(ids, batchEntryCount) {
-		if err := c.deleteBatch(partition, batch); err != nil {
-			c.LogStoreFailure("cannot collect blobs", "partition", partition, "error", err)
-			for _, id := range batch {
-				c.postponeBlob(id, retryDelay)
-			}
-		}
+		c.collectBatch(partition, batch, nil)
 		wait.Sleep(ctx, time.Duration(len(batch))*c.getDeletionPause())
 		c.resumedAt = time.Now()
+	}
+}
+
+// collectBatch calls deleteBatch, and postpones ids if that fails.
+func (c *Collector) collectBatch(partition int, ids []blob.ID, confirmedDigests map[blob.ID]store.Digest) {
+	if err := c.deleteBatch(partition, ids, confirmedDigests); err != nil {
+		c.LogStoreFailure("cannot collect blobs", "partition", partition, "error", err)
+		for _, id := range ids {
+			c.postponeBlob(id, retryDelay)
+		}
 	}
 }
 
@@ -49,8 +54,8 @@ func (c *Collector) postponeBlob(id blob.ID, delay time.Duration) {
 }
 
 // deleteBatch deletes the pairs of ids that are deleted, expired or abandoned, and then their obsolete records. The
-// partition's lock excludes commits from the check until the deletion (invariant I7).
-func (c *Collector) deleteBatch(partition int, ids []blob.ID) error {
+// partition's lock excludes commits from the check until the deletion (invariant I7). It queues a blob that fails IsErasureConfirmed.
+func (c *Collector) deleteBatch(partition int, ids []blob.ID, confirmedDigests map[blob.ID]store.Digest) error {
 	lock := c.GetPartitionLock(partition)
 	lock.Lock()
 	defer lock.Unlock()
@@ -67,6 +72,10 @@ func (c *Collector) deleteBatch(partition int, ids []blob.ID) error {
 	for _, entry := range entries {
 		entry = c.Store.IncludeUnreadablePairs(entry)
 		pairCount := c.countDeletablePairs(retention, entry)
+		if pairCount > 0 && !IsErasureConfirmed(entry, confirmedDigests) {
+			c.queueErasure(entry.ID)
+			continue
+		}
 		if totalPairCount += pairCount; pairCount > 0 {
 			collectedIDs = append(collectedIDs, entry.ID)
 		}

@@ -29,7 +29,7 @@ func TestPairFromBeforeARestartIsRemovedAtItsDeletion(t *testing.T) {
 		_, err := index.MergeRecords(blob.Record{ID: id, ExpiresAt: blob.NoExpiry})
 		require.NoError(t, err)
 		collector := New(node, 10*time.Minute)
-		go collector.Run(t.Context())
+		startCollector(t, collector)
 		time.Sleep(time.Minute)
 		node.SetSyncTime(0, new(time.Now()))
 		mergeTombstone(t, collector, id)
@@ -52,7 +52,7 @@ func TestDeletionDoesNotWaitForAMassExpiry(t *testing.T) {
 		}
 		_, err := index.MergeRecords(records...)
 		require.NoError(t, err)
-		go collector.Run(t.Context())
+		startCollector(t, collector)
 		time.Sleep(2 * time.Minute)
 
 		node.SetSyncTime(0, new(time.Now()))

@@ -51,8 +51,9 @@ type partitionSchedule struct {
 	scanAt time.Time
 	cursor *blob.ID
 	drop   dropState
-	// unconfirmed requires Collector.mutex.
+	// unconfirmed and erasures require Collector.mutex.
 	unconfirmed unconfirmedDrops
+	erasures    erasureState
 }
 
 func (p *partitionSchedule) addRange(ids idRange, due dueTimes) {

@@ -3,11 +3,13 @@ package release
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/gc"
+	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -30,19 +32,44 @@ func (r *Releaser) ConfirmPairs(
 	} else if usage.HasFailedDisk() {
 		return wire.ConfirmReply{}, fmt.Errorf("the disk has failed: %w", usage.Failure)
 	}
-	reply, differing, err := r.confirmItems(source, request, nil, false)
+	confirmedDigests, err := r.confirmErasures(ctx, request)
+	if err != nil {
+		return wire.ConfirmReply{}, err
+	}
+	reply, differing, err := r.confirmItems(source, request, nil, confirmedDigests, false)
 	if err == nil && len(differing) > 0 {
 		if differing, err = r.Syncer.DropRefutedRecords(ctx, request.Partition, differing); err == nil {
-			reply, _, err = r.confirmItems(source, request, differing, true)
+			reply, _, err = r.confirmItems(source, request, differing, confirmedDigests, true)
 		}
 	}
 	return reply, err
 }
 
+// confirmErasures returns the result of a gc.ErasureConfirmer for the items of request that this node neither holds nor
+// retains. Their source has the slot's only pair, which the tombstone of a failed deletion must not erase.
+func (r *Releaser) confirmErasures(ctx context.Context, request wire.ConfirmRequest) (map[blob.ID]store.Digest, error) {
+	entries, err := r.Store.GetEntries(getItemIDs(request))
+	if err != nil {
+		return nil, err
+	}
+	policy := r.Collector.GetRetention(r.GetRoles())
+	return r.Syncer.ConfirmErasures(ctx, request.Partition, slices.DeleteFunc(entries, func(entry store.Entry) bool {
+		return entry.GetShards().Has(request.Shard) || policy.IsRetained(entry.Record)
+	}))
+}
+
+func getItemIDs(request wire.ConfirmRequest) []blob.ID {
+	ids := make([]blob.ID, len(request.Items))
+	for index, item := range request.Items {
+		ids[index] = item.ID
+	}
+	return ids
+}
+
 // confirmItems merges records and answers request. Unless isFinal is set, it stops short of that if the request has
 // records that differ from those of the local entries, and returns them.
 func (r *Releaser) confirmItems(
-	source committee.NodeID, request wire.ConfirmRequest, records []blob.Record, isFinal bool,
+	source committee.NodeID, request wire.ConfirmRequest, records []blob.Record, confirmedDigests map[blob.ID]store.Digest, isFinal bool,
 ) (reply wire.ConfirmReply, differing []blob.Record, _ error) {
 	lock := r.GetPartitionReadLock(request.Partition)
 	lock.Lock()
@@ -58,11 +85,8 @@ func (r *Releaser) confirmItems(
 		return reply, nil, err
 	}
 	policy, isFresh := r.Collector.GetRetention(current), r.IsFresh(request.Partition)
-	isReleasable, ids := make([]bool, len(request.Items)), make([]blob.ID, len(request.Items))
-	for index, item := range request.Items {
-		ids[index] = item.ID
-	}
-	entries, err := r.Store.GetEntries(ids)
+	isReleasable := make([]bool, len(request.Items))
+	entries, err := r.Store.GetEntries(getItemIDs(request))
 	if err != nil {
 		return reply, nil, err
 	}
@@ -79,7 +103,8 @@ func (r *Releaser) confirmItems(
 			reply.UnknownItems = append(reply.UnknownItems, index)
 		}
 		// Without a fresh index, a record that looks expired may have been extended.
-		isReleasable[index] = entry.GetShards().Has(request.Shard) || isFresh && !policy.IsRetained(entry.Record)
+		isReleasable[index] = entry.GetShards().Has(request.Shard) ||
+			isFresh && !policy.IsRetained(entry.Record) && gc.IsErasureConfirmed(entry, confirmedDigests)
 		if !isReleasable[index] {
 			r.Backfiller.AddSource(assignment.Slot{Partition: request.Partition, Shard: request.Shard}, source)
 			// The scan has skipped the pair if both clocks were past its expiry then.
