@@ -11,17 +11,6 @@ import (
 	"github.com/vanterra/gimbal/internal/lab/history"
 )
 
-func TestLateRenewalBehindAProxyDoesNotChangeALaterGeneration(t *testing.T) {
-	knownbug.ExpectFailure(t, 7631)
-	runScript(t, func(t *testing.T, s script) {
-		b := s.storeBlob(0)
-		require.Equal(t, http.StatusNoContent, s.writer.deleteBlob(b))
-		require.Equal(t, http.StatusCreated, s.writer.putBlob(b, 2*time.Second))
-		status, _ := s.writer.sendRequest(http.MethodPost, "/v1/blobs/"+b.id.String()+"/extend?ttl=none", nil, http.Header{"Via": {"1.1 proxy"}})
-		require.Equal(t, http.StatusPreconditionRequired, status)
-	})
-}
-
 func TestPrivateBlobIsAbsentBesideAFailedDeletionOfARetiredKey(t *testing.T) {
 	knownbug.ExpectFailure(t, 7632)
 	runScript(t, func(t *testing.T, s script) {

@@ -57,15 +57,17 @@ func TestLateWriteBehindAProxyUndoesNoLaterWrite(t *testing.T) {
 	}
 }
 
-func TestWaitingClientBehindAProxyRepeatsOnlyChangesOfState(t *testing.T) {
+func TestWaitingClientBehindAProxyRepeatsOnlyChangesOfStateAndLaterRenewals(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
 		b, upload := s.newBlob(3000), newUpload("", time.Hour)
 		s.storeBlob(0)
 		require.Equal(t, http.StatusCreated, s.writer.sendThroughProxy(b, upload, false))
-		require.Equal(t, http.StatusNoContent, s.writer.sendThroughProxy(b, newOperation(history.Delete, admin), true))
-		require.Equal(t, http.StatusCreated, s.writer.sendThroughProxy(b, upload, true))
 		require.Equal(t, http.StatusCreated, s.writer.sendThroughProxy(b, newUpload("", 2*time.Hour), false))
 		require.Equal(t, http.StatusOK, s.writer.sendThroughProxy(b, newOperation(history.Extend, admin), false))
+		require.Equal(t, http.StatusNoContent, s.writer.sendThroughProxy(b, newOperation(history.Delete, admin), true))
+		require.Equal(t, http.StatusCreated, s.writer.sendThroughProxy(b, upload, true))
+		require.Equal(t, http.StatusCreated, s.writer.sendThroughProxy(b, newUpload("", 2*time.Hour), true))
+		require.Equal(t, http.StatusOK, s.writer.sendThroughProxy(b, newOperation(history.Extend, admin), true))
 		s.finishScript(b)
 	})
 }

@@ -51,7 +51,8 @@ func (t Target) bindPlan(p *plan, era blob.Era) error {
 	precedesDeletions := isFirst && (t.Era == nil || era.KeepsTombstonesSince(*t.Era))
 	mayBeDelayed := isFirst && t.Era == nil && !era.KeepsTombstonesSince(0) && !t.namesReservation(*p)
 	isRenewal := p.kind != blob.KindTombstone && !p.changesState
-	requiresName := t.IsReservationNamed != nil && (!isRenewal || !t.AllowsUnnamedRenewal)
+	mayPrecedeDeletion := p.highest != nil && p.highest.MayFollowDeletion()
+	requiresName := t.IsReservationNamed != nil && (!isRenewal || !t.AllowsUnnamedRenewal || mayPrecedeDeletion)
 	if t.IsReservationNamed == nil || t.AllowsUnnamedRenewal || p.current != nil || mayBeDelayed {
 		p.confirmCaller = t.ConfirmCaller
 	}

@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -80,7 +81,11 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 		minRank = max(minRank, highest.GetRank()+1) // The tombstone of all references replaces its own rank too.
 	}
 	p.record.ID, p.record.Reference, p.record.Epoch = id, reference, 0
-	p.record = p.record.WithRank(chooseRank(tally, minRank, p.kind))
+	rank := chooseRank(tally, minRank, p.kind)
+	if p.followsDeletion(tally) {
+		rank = rank.RaiseToRecreation()
+	}
+	p.record = p.record.WithRank(rank)
 	if tally.HasOwnRecord() {
 		p.highest = highest
 	}
@@ -97,6 +102,15 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 		p.changesState = !isLive || p.highest.GetRank().GetKind() != p.kind
 	}
 	return nil
+}
+
+// followsDeletion reports whether the record of p will have an expiry, and its reference has been deleted before.
+func (p *plan) followsDeletion(tally *wire.Tally) bool {
+	if p.kind == blob.KindTombstone || p.record.ExpiresAt == blob.NoExpiry || p.ttl != nil && *p.ttl == blob.NoTTL {
+		return false
+	}
+	isAfterDeletion := func(record blob.Record) bool { return record.IsTombstone() || record.MayFollowDeletion() }
+	return tally.Record != nil && isAfterDeletion(*tally.Record) || slices.ContainsFunc(tally.ListUndecidedRecords(), isAfterDeletion)
 }
 
 // chooseRank returns the lowest rank of kind, from minRank on, that the owners acknowledge in the tally's era. A reference

@@ -39,8 +39,8 @@ type Target struct {
 	// IsReservationNamed, if set, reports whether the request repeats one that got a ReservationError with that
 	// reservation. It replaces ConfirmCaller for the first record of a generation.
 	IsReservationNamed func(Reservation) bool
-	// AllowsUnnamedRenewal leaves the renewal of a live reference to ConfirmCaller. A late one only raises an expiry, whereas
-	// refusing it would let the blob of a caller that does not handle ReservationError expire.
+	// AllowsUnnamedRenewal leaves the renewal of a live reference to ConfirmCaller, unless blob.Record.MayFollowDeletion. A late one
+	// then undoes nothing, whereas refusing it would let the blob of a caller that does not handle ReservationError expire.
 	AllowsUnnamedRenewal bool
 	// Era, if set, is one that the caller had learned before it decided to write.
 	Era *blob.Era

@@ -58,7 +58,7 @@ func TestDeletionAndUploadAlternateGenerations(t *testing.T) {
 		_, err = h.uploader.Certify(t.Context(), Target{ID: id})
 		require.ErrorIs(t, err, ErrNotFound)
 		record := h.requireCertified(h.putBlob([]byte("content"), time.Hour))
-		require.EqualValues(t, 2, record.Generation)
+		require.EqualValues(t, 32, record.Generation, "the first generation that satisfies MayFollowDeletion")
 		require.NotEqual(t, blob.NoExpiry, record.ExpiresAt)
 	})
 }
