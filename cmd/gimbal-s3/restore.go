@@ -156,6 +156,11 @@ func (c *finishRestoreCommand) compareWithCluster(ctx context.Context, g *global
 	if err != nil {
 		return err
 	}
+	if !c.IsDryRun { // A later restore ends only a checkpoint that the cluster has.
+		if err := restore.NewCheckpointer(restored, service).UpdateCheckpoint(ctx); err != nil {
+			fmt.Fprintf(os.Stderr, "warning: the restored catalog has no checkpoint in the cluster until it serves: %v\n", err)
+		}
+	}
 	return c.printSummary(ctx, restored, summary)
 }
 

@@ -12,7 +12,7 @@ It covers the fixes of bugs 7000 to 7014 and the moves to `s3/retained/`, on the
 | [7523](../bugs/bug-7523-s3-dump-beside-previous-release.md) | A dump with another oldest bucket is served | Fixed |
 | [7524](../bugs/bug-7524-s3-takedown-deletes-token-records.md) | A takedown deletes the records of the tokens | Fixed |
 | [7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md) | A snapshot cannot withdraw a publication that it lacks | Open |
-| [7526](../bugs/bug-7526-s3-catalog-with-unstored-checkpoint.md) | A restore does not outdate a catalog that crashed during a checkpoint | Open |
+| [7526](../bugs/bug-7526-s3-catalog-with-unstored-checkpoint.md) | A restore does not outdate a catalog that crashed during a checkpoint | Fixed |
 | [7527](../bugs/bug-7527-s3-cache-confirms-outdated-catalog.md) | A gateway's cache confirms an outdated copy | Fixed |
 | [7528](../bugs/bug-7528-s3-prune-reports-deleted-objects.md) | `prune` reports deleted objects as orphans | Fixed |
 

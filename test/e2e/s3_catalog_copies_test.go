@@ -71,7 +71,7 @@ func (s snapshotSetup) refuseRequests(matches func(*http.Request) bool) {
 	})
 }
 
-// crashInstance ends the instance. After SIGTERM, its catalog names a new checkpoint that the cluster lacks.
+// crashInstance ends the instance. After SIGTERM, its catalog names a new checkpoint, and the previous one is still live.
 func (s snapshotSetup) crashInstance(t *testing.T, signal syscall.Signal) {
 	s.server.process.stopWithSignal(t, signal)
 	s.link.setHandler(s.link.gateway.ServeHTTP)
@@ -195,7 +195,6 @@ func TestS3SnapshotWithdrawsAPublicationThatItLacks(t *testing.T) {
 
 func TestS3RefusesACatalogThatCrashedDuringACheckpointBeforeARestore(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7526)
 	s := startSnapshotSetup(t)
 	backupPath := s.server.writeUnmarkedCopy(t)
 	require.NoError(t, s.bucket.putObject("original", nil))

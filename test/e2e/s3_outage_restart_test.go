@@ -9,13 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestS3ServesReadsAfterAnOutageHasInterruptedItsCheckpoint(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7751)
 	s := startSnapshotSetup(t)
 	require.NoError(t, s.bucket.putObject("other", nil))
 	s.crashInstance(t, syscall.SIGTERM)

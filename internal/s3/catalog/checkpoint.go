@@ -10,7 +10,7 @@ import (
 
 // The catalog names one record in the cluster, its checkpoint, and replaces it after it has changed. A catalog whose
 // checkpoint the cluster has ended is therefore an outdated copy. Each checkpoint has a blob of its own, whose content is
-// its name, so that no blob accumulates tombstones.
+// its name, so that no blob accumulates tombstones. The cluster stores a checkpoint before the catalog names it, unless it is a first one.
 
 // legacyCatalogID stands in the first checkpoint of a catalog of 81d8f49, whose copies each get another ID.
 const legacyCatalogID = "legacy"
@@ -43,6 +43,12 @@ func (c *Checkpoint) IsFirst() bool { return c.Era < 0 }
 // IsInitial reports whether the catalog has neither served nor been restored, so that a copy of it may have another ID.
 func (c *Checkpoint) IsInitial() bool { return c.Era == initialEra }
 
+// IsLegacy reports whether the checkpoint is the initial one of a catalog of 81d8f49, which its copies share.
+func (c *Checkpoint) IsLegacy() bool {
+	record, _ := ParseRecord(c.GetReference())
+	return record.CatalogID == legacyCatalogID
+}
+
 // GetUsageReference returns the permanent record that follows checkpoint, a reference of a CheckpointRecord, on its blob.
 func GetUsageReference(checkpoint Reference) Reference {
 	record, _ := ParseRecord(checkpoint)
@@ -71,7 +77,7 @@ func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint, er
 	reference := current.GetReference()
 	err = c.runTransaction(ctx, func(t *transaction) error {
 		rowCount, err := t.countChanges("UPDATE catalog_state SET checkpoint_name = $1, checkpoint_era = $3, checkpoint_sequence = "+selectLastSequence+
-			" WHERE checkpoint_name = $2", c.computeNextCheckpointName(current), current.Name, int64(era))
+			" WHERE checkpoint_name = $2", c.ComputeNextCheckpointName(current), current.Name, int64(era))
 		if entries = nil; rowCount == 0 {
 			return err
 		}
@@ -104,9 +110,9 @@ func (c *Catalog) newCheckpointName() string {
 	return Record{c.id, CheckpointRecord, rand.Text()}.GetName()
 }
 
-// computeNextCheckpointName gives two copies that both replace current the same checkpoint, which the next replacement by either
+// ComputeNextCheckpointName gives two copies that both replace current the same checkpoint, which the next replacement by either
 // ends. With a name each, neither would ever be outdated.
-func (c *Catalog) computeNextCheckpointName(current *Checkpoint) string {
+func (c *Catalog) ComputeNextCheckpointName(current *Checkpoint) string {
 	return Record{c.id, CheckpointRecord, blob.ID(blob.Sum([]byte(current.Name))).String()}.GetName()
 }
 

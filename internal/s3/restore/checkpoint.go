@@ -25,6 +25,8 @@ type Checkpointer struct {
 	service *client.Client
 	// writeCount is the catalog's GetWriteCount before the last replacement.
 	writeCount int64
+	// storedSuccessorName is that of the last storeSuccessor.
+	storedSuccessorName string
 }
 
 // NewCheckpointer returns the Checkpointer of served.
@@ -41,6 +43,12 @@ func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 	isEnded := errors.Is(err, errCheckpointEnded)
 	if isEnded {
 		checkpoint, _, err = Check{Catalog: c.catalog, Service: c.service}.findCheckpoint(ctx)
+	}
+	if err == nil && checkpoint.IsLegacy() {
+		err = c.claimLegacyCatalog(ctx, checkpoint)
+	}
+	if err == nil {
+		err = c.storeSuccessor(ctx, checkpoint)
 	}
 	if err != nil || !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() && !checkpoint.IsFirst() {
 		return err
@@ -59,7 +67,31 @@ func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 	if err := refsync.NewOutbox(c.catalog, cluster).ExecuteEntries(ctx, entries); err != nil {
 		return err
 	}
-	_, err = c.storeCheckpoint(ctx)
+	if checkpoint, err = c.storeCheckpoint(ctx); err != nil {
+		return err
+	}
+	return c.storeSuccessor(ctx, checkpoint)
+}
+
+// storeSuccessor stores the checkpoint that will replace current. Whenever the instance crashes, its catalog then names one that
+// a restore ends and that a read confirms. It is stored ahead, so that a cluster which has since become full still ends current.
+func (c *Checkpointer) storeSuccessor(ctx context.Context, current *catalog.Checkpoint) error {
+	name := c.catalog.ComputeNextCheckpointName(current)
+	if name == c.storedSuccessorName {
+		return nil
+	}
+	// An ended successor is judged like any checkpoint, if the catalog names it.
+	if err := c.putCheckpoint(ctx, name); err != nil && !errors.Is(err, errCheckpointEnded) {
+		return err
+	}
+	c.storedSuccessorName = name
+	return nil
+}
+
+// putCheckpoint returns errCheckpointEnded instead of reviving an ended checkpoint.
+func (c *Checkpointer) putCheckpoint(ctx context.Context, name string) error {
+	_, err := c.service.ForOwner(catalog.RecordOwner).PutBytes(ctx, []byte(name), client.WithReference(name),
+		client.WithVisibility(client.Private), client.WithReservationCheck(func(context.Context) error { return errCheckpointEnded }))
 	return err
 }
 
@@ -67,8 +99,7 @@ func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
 func (c *Checkpointer) storeCheckpoint(ctx context.Context) (*catalog.Checkpoint, error) {
 	checkpoint, isStored, err := Check{Catalog: c.catalog, Service: c.service}.findCheckpoint(ctx)
 	if err == nil && !isStored {
-		_, err = c.service.ForOwner(catalog.RecordOwner).PutBytes(ctx, []byte(checkpoint.Name), client.WithReference(checkpoint.Name),
-			client.WithVisibility(client.Private), client.WithReservationCheck(func(context.Context) error { return errCheckpointEnded }))
+		err = c.putCheckpoint(ctx, checkpoint.Name)
 	}
 	return checkpoint, err
 }
