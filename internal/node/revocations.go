@@ -27,7 +27,7 @@ func (l *revocationList) addRecord(record blob.Record, current *committee.Commit
 	if current.PrecedesLoss(&record) && current.LossEpoch >= current.GetFloorEpoch() {
 		record.Epoch = current.Epoch
 	}
-	l.list.AddRecord(record, current.Epoch)
+	l.list.AddRecord(record, current)
 }
 
 // observeRecord follows every merge of a record into the index.
@@ -76,7 +76,9 @@ func (s *service) loadRevocations(partition int) (err error) {
 }
 
 func (s *service) handleListRevocations(_ context.Context, call *rpc.Call, request *wire.RevocationsRequest) error {
-	reply := wire.RevocationsReply{Pages: map[int]lease.Page{}, ListID: s.revocationListID}
+	current := s.config.Agent.GetCommittee()
+	windowStart := lease.GetWindowStart(current)
+	reply := wire.RevocationsReply{Pages: map[int]lease.Page{}, ListID: s.revocationListID, WindowLength: current.Epoch - windowStart}
 	revocationCount := 0
 	for partition, cursor := range request.Cursors {
 		if err := checkIndex("partition", partition, s.params.PartitionCount); err != nil {
@@ -85,7 +87,7 @@ func (s *service) handleListRevocations(_ context.Context, call *rpc.Call, reque
 		if request.ListID != reply.ListID {
 			cursor = 0
 		}
-		if revocationCount >= wire.MaxReplyRevocationCount || !s.reconciler.IsFresh(partition) || s.hasUndecidedRevocation(partition) {
+		if revocationCount >= wire.MaxReplyRevocationCount || !s.reconciler.IsFresh(partition) || s.hasUndecidedRevocation(partition, windowStart) {
 			continue
 		}
 		// The index may have been dropped while the list was loaded from it.

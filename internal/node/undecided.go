@@ -62,10 +62,10 @@ func (s *service) applyUndecidedRecords(
 	}
 }
 
-// hasUndecidedRevocation reports whether an undecided record may be missing from the lease.List of partition.
-func (s *service) hasUndecidedRevocation(partition int) bool {
+// hasUndecidedRevocation reports whether an undecided record from minEpoch on may be missing from the lease.List of partition.
+func (s *service) hasUndecidedRevocation(partition int, minEpoch uint64) bool {
 	return slices.ContainsFunc(s.store.ListUndecidedRecords(), func(undecided store.UndecidedRecord) bool {
 		record := undecided.Record
-		return s.params.GetPartition(record.ID) == partition && lease.IsRevoking(record) && record.Epoch+lease.WindowEpochs >= s.getStamp().Epoch
+		return s.params.GetPartition(record.ID) == partition && lease.IsRevoking(record) && record.Epoch >= minEpoch
 	})
 }

@@ -55,7 +55,7 @@ func TestCachedResultEndsWithItsLease(t *testing.T) {
 		"made private": func(s script, b *blobHistory) {
 			s.requireSuccess(b, newOperation(history.Delete, alice), newPrivateOperation(history.Put, alice))
 		},
-		"deleted before the tables' first epoch": func(s script, b *blobHistory) { deleteBlob(s, b); s.advanceEpochs(lease.WindowEpochs + 1) },
+		"deleted before the tables' first epoch": func(s script, b *blobHistory) { deleteBlob(s, b); s.passLeaseWindow() },
 		"deleted while a list overflows":         func(s script, b *blobHistory) { s.getNode('D').lies.Store(lieInflatedList); deleteBlob(s, b) },
 		"deleted during the handover of a lying holder": func(s script, b *blobHistory) {
 			s.getNode('C').lies.Store(lieReplay)

@@ -13,7 +13,6 @@ import (
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
-	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
 func runCopyScript(t *testing.T, test func(*testing.T, script)) {
@@ -153,9 +152,7 @@ func TestCopyIsRebuiltAfterDamageAMoveAndTheEndOfItsLease(t *testing.T) {
 		s.moveSlots(holder, "E")
 		s.requireConverged(time.Minute)
 		s.requireCopyRead("", b)
-		for range lease.WindowEpochs + 1 {
-			s.advanceEpoch()
-		}
+		s.passLeaseWindow()
 		s.advanceTime(15 * time.Second)
 		s.requireCopyRead("", b)
 		s.finishScript(b)

@@ -184,9 +184,7 @@ func TestFeedStartsAgainAfterTheRestartOfAGateway(t *testing.T) {
 			s.requireSuccess(s.storePublicBlob(), newOperation(history.Delete, alice))
 		}
 		s.advanceTime(15 * time.Second)
-		for range lease.WindowEpochs + 1 {
-			s.advanceEpoch()
-		}
+		s.passLeaseWindow()
 		s.advanceTime(15 * time.Second)
 		b := s.storePublicBlob()
 		e.requireLease("", b)
@@ -209,9 +207,7 @@ func TestFeedEndsTheLeasesThatItNoLongerCovers(t *testing.T) {
 		e.requireLease("", b)
 		s.refuseMessages(func(m message) bool { return m.isFeedCall() && m.isFrom("e0") })
 		s.requireSuccess(b, newOperation(history.Delete, alice))
-		for range lease.WindowEpochs + 1 {
-			s.advanceEpoch()
-		}
+		s.passLeaseWindow()
 		s.advanceTime(15 * time.Second)
 		s.clearFilter()
 		e.requireEnd("", b, http.StatusNotFound)

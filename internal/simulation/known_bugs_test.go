@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,25 +97,6 @@ func TestNewOwnerWithoutRoomForALargePairReturnsItsSlot(t *testing.T) {
 		require.Equal(s.t, 1, s.getLatestCommittee().GetSlotCount("E"))
 		defer s.getNode('E').limitDiskSize(6 << 20)()
 		s.waitForSlotCount('E', 0, 3*control.DefaultEvictionTimeout/10)
-	})
-}
-
-func TestCopySurvivesAStallOfItsDisk(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 7716)
-	runCopyScript(t, func(_ *testing.T, s script) {
-		b := s.storeBlob(0)
-		s.requireCopyRead("", b)
-		holder := s.getCopyHolder(b)
-		paths, endTime := s.listCopyFiles(holder), time.Now().Add(35*time.Second)
-		require.NotEmpty(s.t, paths)
-		s.getNode(rune(holder[0])).disk.onRead.Store(new(func(path string) {
-			if strings.Contains(path, "probe") {
-				time.Sleep(time.Until(endTime))
-			}
-		}))
-		s.advanceTime(2 * time.Minute)
-		require.Equal(s.t, paths, s.listCopyFiles(holder))
 	})
 }
 

@@ -43,11 +43,17 @@ func (s script) advanceEpochs(epochCount int) {
 func TestCopiesLastWithoutReads(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(s script){
-		"the slot moves":         func(s script) { s.moveSlots("C", "E"); s.requireConverged(time.Minute) },
-		"the disk is lost":       func(s script) { s.wipeNode('C'); s.requireConverged(time.Minute) },
-		"the disk is old":        func(s script) { old := s.snapshotDisks("C"); s.advanceEpochs(lease.WindowEpochs + 1); s.swapDisks(old) },
-		"the leases end twice":   func(s script) { s.advanceEpochs(2*lease.WindowEpochs + 1) },
-		"the holder misses them": func(s script) { s.getNode('C').stop(); s.advanceEpochs(lease.WindowEpochs + 1); s.getNode('C').start() },
+		"the slot moves":       func(s script) { s.moveSlots("C", "E"); s.requireConverged(time.Minute) },
+		"the disk is lost":     func(s script) { s.wipeNode('C'); s.requireConverged(time.Minute) },
+		"the disk is old":      func(s script) { old := s.snapshotDisks("C"); s.passLeaseWindow(); s.swapDisks(old) },
+		"the leases end twice": func(s script) { s.passLeaseWindow(); s.passLeaseWindow() },
+		"the holder misses them": func(s script) {
+			s.advanceEras(1)
+			s.getNode('C').stop()
+			s.advanceEpochs(lease.WindowEpochs + 1)
+			s.getNode('C').start()
+			s.advanceEras(1)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCopyScript(t, func(_ *testing.T, s script) {
@@ -189,6 +195,7 @@ func TestLyingHolderCannotRenewTheLeaseOfAnEndedReference(t *testing.T) {
 		s.requireSuccess(b, newOperation(history.Delete, alice), newPrivateOperation(history.Put, alice))
 		require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, staleReadLimit))
 		for range 2 {
+			s.advanceEras(1)
 			s.advanceEpochs(lease.WindowEpochs/2 + 1)
 			require.Equal(t, http.StatusNotFound, s.readRepeatedly(b, 2*wire.MaxLeaseWait+5*time.Second))
 		}
@@ -203,7 +210,7 @@ func TestOldDiskCannotServeOrRenewAnEndedReference(t *testing.T) {
 		s.requireCopyRead("", b)
 		old := s.getNode('C').disk.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: s.random})
 		s.requireSuccess(b, newOperation(history.Delete, alice))
-		s.advanceEpochs(lease.WindowEpochs + 1)
+		s.passLeaseWindow()
 		s.advanceTime(staleReadLimit)
 		s.refuseMessages(func(m message) bool { return m.isFrom("C") })
 		s.restartWithDisk('C', old)

@@ -157,6 +157,13 @@ type RevocationsReply struct {
 	Pages map[int]lease.Page `cbor:"1,keyasint,omitempty"`
 	// ListID is random, and changes when the sender's lists start again.
 	ListID uint64 `cbor:"2,keyasint"`
+	// WindowLength is the number of earlier epochs for which no undecided record is missing from Pages. The minimum is lease.WindowEpochs.
+	WindowLength uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// GetWindowStart returns the epoch before which Pages cover nothing.
+func (r *RevocationsReply) GetWindowStart() uint64 {
+	return r.Epoch - min(r.Epoch, max(r.WindowLength, lease.WindowEpochs))
 }
 
 // TablesRequest is the request of MethodListRevocations to a gateway. Package revocation encodes its cursors and the reply's pages.

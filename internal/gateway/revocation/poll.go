@@ -78,6 +78,7 @@ func (c *Collector) pollNode(ctx context.Context, current *committee.Committee, 
 	}
 	for _, partition := range partitions {
 		page, isSent := reply.Pages[partition]
+		page.MinEpoch = max(page.MinEpoch, reply.GetWindowStart())
 		if err == nil && isSent && c.tables[partition].AddPage(current, current.GetOwnedShards(node, partition), sendTime, page) {
 			state.cursors[partition] = page.Cursor
 		} else {

@@ -37,7 +37,7 @@ func (k *Keeper) checkBlob(ctx context.Context, id blob.ID) (isSettled bool) {
 	})
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, copystore.ErrDamaged) {
 		if !k.AcceptsCopy(id) {
-			return true
+			return !k.node.Store.GetUsage().HasFailedDisk()
 		}
 		err = k.buildCopy(ctx, entry, record)
 	}

@@ -114,8 +114,11 @@ func (k *Keeper) StoreCopy(ctx context.Context, id blob.ID, sealedLease, content
 // AcceptsCopy reports whether the copy of blob id belongs on this node, and there is room for it.
 func (k *Keeper) AcceptsCopy(id blob.ID) bool {
 	slot, roles := k.getSlot(id), k.node.GetRoles()
-	return roles.View.Committee.GetFormat() >= committee.ReferenceFormat &&
-		roles.Partitions[slot.Partition].Owned.Has(slot.Shard) && k.hasRoom(admissionLimits)
+	if roles.View.Committee.GetFormat() < committee.ReferenceFormat || !roles.Partitions[slot.Partition].Owned.Has(slot.Shard) {
+		return false
+	}
+	usage := k.node.Store.GetUsage()
+	return usage.Writable && k.hasRoom(admissionLimits, usage)
 }
 
 // holdsCopySlot reports whether this node owns the slot of the copy of blob id, or still serves it as a source.

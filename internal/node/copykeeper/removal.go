@@ -95,7 +95,7 @@ func (k *Keeper) runRemovals(ctx context.Context) {
 			}
 		case <-ticker.C:
 			step = (step + 1) % stepCount
-			isEviction := !k.hasRoom(evictionLimits)
+			isEviction := !k.hasRoom(evictionLimits, k.node.Store.GetUsage())
 			for partition := range k.node.Params.PartitionCount {
 				if isEviction && k.copyBytes[partition].Load() > 0 || partition%stepCount == step {
 					k.sweepPartition(ctx, partition, isEviction)

@@ -15,14 +15,15 @@ import (
 )
 
 const (
-	// A partition is scanned every scanEpochs epochs, which renews the leases of minRenewalAge epochs or more. That
-	// leaves 9 epochs of a lease for retries.
+	// A scan renews the leases of minRenewalAge epochs or more. If eras are short, the next one follows after scanEpochs
+	// epochs. That leaves 9 epochs of a lease for retries.
 	scanEpochs    = lease.WindowEpochs / 2
 	minRenewalAge = lease.WindowEpochs / 6
 	// The floor ends leases too. If eras are short, a scan follows after scanEraCount of them, and renews from renewalEraCount.
 	scanEraCount, renewalEraCount = 3, 1
-	// maxScanInterval applies without epochs. It finds the copies that lacked room, or whose checks were given up.
-	maxScanInterval = 6 * time.Hour
+	// meanScanInterval is shorter than the default era, so these scans renew the leases before any epoch has to. They also
+	// find the copies that lacked room, or whose checks were given up.
+	meanScanInterval = 6 * time.Hour
 	// scanRetryDelay is the wait for a fresh index.
 	scanRetryDelay = 2 * time.Second
 	// scanPageSize blobs are listed at a time, so that no iterator of the index waits for the network.
@@ -31,8 +32,13 @@ const (
 
 // scanState describes the last scan of one partition.
 type scanState struct {
-	startTime time.Time
-	epoch     uint64
+	epoch uint64
+	// nextScanTime is random, which spreads the scans of partitions and nodes.
+	nextScanTime time.Time
+}
+
+func newScanState(epoch uint64) scanState {
+	return scanState{epoch, time.Now().Add(assignment.DrawDelay(meanScanInterval))}
 }
 
 func (k *Keeper) getScannedShards(partition int) committee.ShardSet {
@@ -44,15 +50,18 @@ func (k *Keeper) getScannedShards(partition int) committee.ShardSet {
 
 // scanDuePartitions scans the slots that have become complete, and those with old leases. It returns the delay until the next call.
 func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) time.Duration {
-	delay := maxScanInterval / 16
+	delay := meanScanInterval / 16
 	for partition := 0; partition < len(k.scans) && ctx.Err() == nil; partition++ {
 		roles, state := k.node.GetRoles(), &k.scans[partition]
 		owned, routingState := roles.Partitions[partition].Owned, roles.View.RoutingState
 		scanned := k.getScannedShards(partition).Intersect(owned)
 		k.scannedShards[partition].Store(&scanned)
 		var due committee.ShardSet
-		if owned.IsEmpty() || state.startTime.IsZero() {
-			*state = scanState{time.Now(), roles.GetEpoch()}
+		if owned.IsEmpty() || state.nextScanTime.IsZero() {
+			*state = newScanState(roles.GetEpoch())
+		}
+		if remaining := time.Until(state.nextScanTime); remaining > 0 {
+			delay = min(delay, remaining)
 		}
 		isRenewal := k.isRenewalDue(partition, roles.View.Committee)
 		if isRenewal {
@@ -64,13 +73,13 @@ func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) tim
 			continue
 		}
 		if !k.node.IsFresh(partition) {
-			delay = scanRetryDelay
+			delay = min(delay, scanRetryDelay)
 			continue
 		}
 		// A record that is merged from now on is checked by itself.
 		k.scannedShards[partition].Store(new(scanned.Union(due.Subtract(routingState.IncompleteSlots[partition]))))
 		if isRenewal {
-			*state = scanState{time.Now(), roles.GetEpoch()}
+			*state = newScanState(roles.GetEpoch())
 		}
 		if err := k.scanShards(ctx, partition, due); err != nil {
 			k.node.LogStoreFailure("the scan for whole copies failed", "partition", partition, "error", err)
@@ -79,13 +88,22 @@ func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) tim
 	return delay
 }
 
-// isRenewalDue spreads the renewals of partitions and nodes over the epochs.
 func (k *Keeper) isRenewalDue(partition int, current *committee.Committee) bool {
 	hash := fnv.New32a()
 	hash.Write([]byte(k.node.Self))
-	offset, state := uint64(hash.Sum32())+uint64(partition), k.scans[partition]
-	return (current.Epoch+offset)/scanEpochs != (state.epoch+offset)/scanEpochs ||
-		max(lease.GetLastGatewayRevocation(current), current.GetFirstEpoch(scanEraCount)) > state.epoch || time.Since(state.startTime) >= maxScanInterval
+	state := k.scans[partition]
+	return !time.Now().Before(state.nextScanTime) ||
+		max(lease.GetLastGatewayRevocation(current), current.GetFirstEpoch(scanEraCount)) > state.epoch ||
+		areLeasesExpiring(current, state.epoch, (uint64(hash.Sum32())+uint64(partition))%scanEpochs)
+}
+
+// areLeasesExpiring reports whether the leases that a scan in scanEpoch has left approach lease.GetWindowStart. Those of the
+// present era cannot. Those of the previous one can once the next era starts, so their renewal is due epochOffset epochs into
+// the present one, which spreads the renewals of partitions and nodes.
+func areLeasesExpiring(current *committee.Committee, scanEpoch, epochOffset uint64) bool {
+	minLeaseEpoch := max(scanEpoch+1, minRenewalAge) - minRenewalAge
+	return current.Epoch >= scanEpoch+scanEpochs && (current.EraStartTime.IsZero() || minLeaseEpoch < current.GetFirstEpoch(1) ||
+		minLeaseEpoch < current.GetEraEpoch() && current.Epoch >= current.GetEraEpoch()+epochOffset)
 }
 
 func (k *Keeper) scanShards(ctx context.Context, partition int, shards committee.ShardSet) error {

@@ -1,6 +1,9 @@
 package copykeeper
 
-import "github.com/vanterra/gimbal/internal/node/copystore"
+import (
+	"github.com/vanterra/gimbal/internal/node/copystore"
+	"github.com/vanterra/gimbal/internal/node/store"
+)
 
 const fileBlockSize = 4096
 
@@ -18,9 +21,8 @@ func (l spaceLimits) allowsCopies(copyBytes, storedBytes, freeBytes int64) bool 
 	return freeBytes >= storedBytes/l.storedDivisor || copyBytes < freeBytes/l.freeDivisor
 }
 
-func (k *Keeper) hasRoom(limits spaceLimits) bool {
-	usage := k.node.Store.GetUsage()
-	return usage.Writable && limits.allowsCopies(k.GetCopyBytes(), usage.StoredBytes, usage.FreeBytes)
+func (k *Keeper) hasRoom(limits spaceLimits, usage store.Usage) bool {
+	return !usage.IsFull() && limits.allowsCopies(k.GetCopyBytes(), usage.StoredBytes, usage.FreeBytes)
 }
 
 // GetCopyBytes estimates the disk space of all copies.

@@ -50,6 +50,9 @@ type Usage struct {
 // HasFailedDisk reports whether writes fail for another reason than a lack of space.
 func (u Usage) HasFailedDisk() bool { return u.Failure != nil && !durable.IsOutOfSpace(u.Failure) }
 
+// IsFull reports whether the disk lacks the space for new pairs.
+func (u Usage) IsFull() bool { return u.isFull }
+
 var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTimeout)
 
 // diskMonitor tracks the free space and whether writes succeed.

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// WindowEpochs is how many epochs a lease lasts, and so how far back the lists reach.
+	// WindowEpochs is the least duration of a lease, which also lasts until the era after its own has ended. The lists reach that far back.
+	// Without the second bound, the cost of renewing all leases would grow with the frequency of epochs.
 	WindowEpochs = 24
 	// MaxSize is the length of the longest sealed lease.
 	MaxSize = blob.MaxRecordSize + epochSize + sha256.Size

@@ -54,7 +54,7 @@ func TestOneHonestListAmongEnoughShardsRevokesALease(t *testing.T) {
 	var honest List
 	var table Table
 	c, early, late := newCommittee(5), time.Unix(1, 0), time.Unix(2, 0)
-	honest.AddRecord(newTombstone(1, 4), c.Epoch)
+	honest.AddRecord(newTombstone(1, 4), c)
 	table.AddPage(c, committee.NewShardSet(0), early, Page{})
 	table.AddPage(c, committee.NewShardSet(0), late, Page{})
 	require.False(t, table.isValid(newLease(2, 4)), "one shard may lie")
@@ -75,7 +75,7 @@ func TestDroppedRevocationsEndTheLeasesThatTheyCovered(t *testing.T) {
 		const lastEpoch = WindowEpochs + 5
 		for epoch := uint64(1); epoch <= lastEpoch; epoch++ {
 			for index := range countPerEpoch {
-				list.AddRecord(newTombstone(int(epoch)*countPerEpoch+index, epoch), epoch)
+				list.AddRecord(newTombstone(int(epoch)*countPerEpoch+index, epoch), newCommittee(epoch))
 			}
 			page := list.GetPage(cursor)
 			cursor = page.Cursor

@@ -1,11 +1,13 @@
 package lease
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/committee"
 )
 
 // MaxRevocationCount limits a List and a Table. Beyond it they cover fewer epochs, so leases end sooner.
@@ -27,26 +29,52 @@ func IsRevoking(record blob.Record) bool {
 	return !record.Reference.IsLegacy() && !record.IsReservation && !record.GetRank().IsFirst()
 }
 
-// getWindowStart returns the earliest epoch whose leases are valid in epoch.
-func getWindowStart(epoch uint64) uint64 { return max(epoch, WindowEpochs) - WindowEpochs }
-
-// List is the revocations of one partition on one node, in order of arrival. It is not safe for concurrent use.
-type List struct {
-	revocations []Revocation
-	// firstSequence is the number of revocations that have been dropped, all of which are before minEpoch.
-	firstSequence uint64
-	minEpoch      uint64
+// GetWindowStart returns the earliest epoch whose leases are valid in the epoch of current.
+func GetWindowStart(current *committee.Committee) uint64 {
+	start := max(current.Epoch, WindowEpochs) - WindowEpochs
+	if current.EraStartTime.IsZero() { // A committee before format 3 has no era.
+		return start
+	}
+	return min(start, current.GetFirstEpoch(1))
 }
 
-// AddRecord lists record if it is revoking, and from the window of currentEpoch.
-func (l *List) AddRecord(record blob.Record, currentEpoch uint64) {
-	l.minEpoch = max(l.minEpoch, getWindowStart(currentEpoch))
-	if IsRevoking(record) && record.Epoch >= l.minEpoch {
-		l.revocations = append(l.revocations, Revocation{BlobKey: getBlobKey(record.ID), Epoch: record.Epoch})
+// List is the revocations of one partition, in order of arrival. It is not safe for concurrent use.
+type List struct {
+	// entries has every revocation from minEpoch on. addedCount includes the dropped ones.
+	entries    []listEntry
+	addedCount uint64
+	minEpoch   uint64
+}
+
+type listEntry struct {
+	index      uint64
+	revocation Revocation
+}
+
+// AddRecord lists record if it is revoking, and from the window of current.
+func (l *List) AddRecord(record blob.Record, current *committee.Committee) {
+	l.dropRevocations(GetWindowStart(current))
+	if IsRevoking(record) {
+		l.addRevocation(Revocation{BlobKey: getBlobKey(record.ID), Epoch: record.Epoch})
 	}
-	for len(l.revocations) > MaxRevocationCount || len(l.revocations) > 0 && l.revocations[0].Epoch < l.minEpoch {
-		l.minEpoch = max(l.minEpoch, l.revocations[0].Epoch+1)
-		l.revocations, l.firstSequence = l.revocations[1:], l.firstSequence+1
+}
+
+// addRevocation drops the earliest epoch if the list exceeds MaxRevocationCount.
+func (l *List) addRevocation(revocation Revocation) {
+	if revocation.Epoch < l.minEpoch {
+		return
+	}
+	l.entries, l.addedCount = append(l.entries, listEntry{l.addedCount, revocation}), l.addedCount+1
+	if len(l.entries) > MaxRevocationCount {
+		earliest := slices.MinFunc(l.entries, func(a, b listEntry) int { return cmp.Compare(a.revocation.Epoch, b.revocation.Epoch) })
+		l.dropRevocations(earliest.revocation.Epoch + 1)
+	}
+}
+
+func (l *List) dropRevocations(minEpoch uint64) {
+	if minEpoch > l.minEpoch {
+		l.minEpoch = minEpoch
+		l.entries = slices.DeleteFunc(l.entries, func(entry listEntry) bool { return entry.revocation.Epoch < minEpoch })
 	}
 }
 
@@ -62,7 +90,10 @@ type Page struct {
 
 // GetPage returns the rest of the list from cursor, which is 0 or from an earlier page.
 func (l *List) GetPage(cursor uint64) Page {
-	count := uint64(len(l.revocations))
-	start := min(max(cursor, l.firstSequence)-l.firstSequence, count)
-	return Page{Revocations: slices.Clone(l.revocations[start:]), Cursor: l.firstSequence + count, MinEpoch: l.minEpoch}
+	start, _ := slices.BinarySearchFunc(l.entries, cursor, func(entry listEntry, index uint64) int { return cmp.Compare(entry.index, index) })
+	page := Page{Cursor: l.addedCount, MinEpoch: l.minEpoch}
+	for _, entry := range l.entries[start:] {
+		page.Revocations = append(page.Revocations, entry.revocation)
+	}
+	return page
 }

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -14,12 +13,9 @@ import (
 // Table is the union of the lists of one partition, in a gateway or an edge. It is safe for concurrent use.
 type Table struct {
 	mutex sync.RWMutex
-	// epochs has, by blob key, the latest revocation from droppedEpoch on.
-	epochs       map[uint64]uint64
-	droppedEpoch uint64
-	// changes has each change of epochs from droppedEpoch on, in order. changeCount includes the dropped ones.
-	changes     []change
-	changeCount uint64
+	// epochs has, by blob key, the latest revocation from changes.minEpoch on, and changes each change of epochs.
+	epochs  map[uint64]uint64
+	changes List
 	// polls has the latest pages that together cover at least f+1 shards of pollEpoch, newest first. Over several epochs,
 	// one lying node could supply all of them.
 	polls     []poll
@@ -28,11 +24,6 @@ type Table struct {
 	// another Table instead if its checkTime is later.
 	checkTime time.Time
 	minEpoch  uint64
-}
-
-type change struct {
-	index      uint64
-	revocation Revocation
 }
 
 type poll struct {
@@ -46,7 +37,7 @@ type poll struct {
 func (t *Table) AddPage(c *committee.Committee, shards committee.ShardSet, sendTime time.Time, page Page) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if isAdded = t.mergeRevocations(c.Epoch, page.Revocations); isAdded {
+	if isAdded = t.mergeRevocations(c, page.Revocations); isAdded {
 		if c.Epoch != t.pollEpoch {
 			t.polls, t.pollEpoch = nil, c.Epoch
 		}
@@ -61,7 +52,7 @@ func (t *Table) AddPage(c *committee.Committee, shards committee.ShardSet, sendT
 func (t *Table) AddCopiedPage(c *committee.Committee, checkTime time.Time, page Page) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if isAdded = t.mergeRevocations(c.Epoch, page.Revocations); isAdded {
+	if isAdded = t.mergeRevocations(c, page.Revocations); isAdded {
 		t.advanceCheckTime(checkTime, page.MinEpoch)
 	}
 	return isAdded
@@ -71,40 +62,30 @@ func (t *Table) AddCopiedPage(c *committee.Committee, checkTime time.Time, page 
 func (t *Table) GetPage(cursor uint64) (page Page, checkTime time.Time) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	start, _ := slices.BinarySearchFunc(t.changes, cursor, func(c change, index uint64) int { return cmp.Compare(c.index, index) })
-	page = Page{Cursor: t.changeCount, MinEpoch: max(t.minEpoch, t.droppedEpoch)}
-	for _, c := range t.changes[start:] {
-		page.Revocations = append(page.Revocations, c.revocation)
-	}
+	page = t.changes.GetPage(cursor)
+	page.MinEpoch = max(page.MinEpoch, t.minEpoch)
 	return page, t.checkTime
 }
 
-func (t *Table) mergeRevocations(currentEpoch uint64, revocations []Revocation) (isMerged bool) {
-	if slices.ContainsFunc(revocations, func(r Revocation) bool { return r.Epoch > currentEpoch }) {
+func (t *Table) mergeRevocations(current *committee.Committee, revocations []Revocation) (isMerged bool) {
+	if slices.ContainsFunc(revocations, func(r Revocation) bool { return r.Epoch > current.Epoch }) {
 		return false
 	}
-	t.dropRevocations(getWindowStart(currentEpoch))
+	previousMinEpoch := t.changes.minEpoch
+	t.changes.dropRevocations(GetWindowStart(current))
 	for _, revocation := range revocations {
 		if t.epochs == nil {
 			t.epochs = map[uint64]uint64{}
 		}
-		if epoch, isListed := t.epochs[revocation.BlobKey]; revocation.Epoch >= t.droppedEpoch && (!isListed || revocation.Epoch > epoch) {
+		if epoch, isListed := t.epochs[revocation.BlobKey]; revocation.Epoch >= t.changes.minEpoch && (!isListed || revocation.Epoch > epoch) {
 			t.epochs[revocation.BlobKey] = revocation.Epoch
-			t.changes, t.changeCount = append(t.changes, change{t.changeCount, revocation}), t.changeCount+1
+			t.changes.addRevocation(revocation)
 		}
 	}
-	for len(t.changes) > MaxRevocationCount {
-		t.dropRevocations(t.droppedEpoch + 1)
+	if t.changes.minEpoch > previousMinEpoch {
+		maps.DeleteFunc(t.epochs, func(_, epoch uint64) bool { return epoch < t.changes.minEpoch })
 	}
 	return true
-}
-
-func (t *Table) dropRevocations(firstKeptEpoch uint64) {
-	if firstKeptEpoch > t.droppedEpoch {
-		t.droppedEpoch = firstKeptEpoch
-		maps.DeleteFunc(t.epochs, func(_, epoch uint64) bool { return epoch < firstKeptEpoch })
-		t.changes = slices.DeleteFunc(t.changes, func(c change) bool { return c.revocation.Epoch < firstKeptEpoch })
-	}
 }
 
 func (t *Table) advanceCheckTime(checkTime time.Time, minEpoch uint64) {
@@ -140,7 +121,7 @@ func (t *Table) GetCheckTime() time.Time {
 func (t *Table) GetRevocationCount() int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return len(t.changes)
+	return len(t.changes.entries)
 }
 
 // GetPolledShards returns the shards that count toward GetCheckTime in epoch and were polled after start.
@@ -169,5 +150,5 @@ func (t *Table) CheckLease(id blob.ID, epoch uint64) (checkTime time.Time, isVal
 	defer t.mutex.RUnlock()
 	revokedEpoch, isListed := t.epochs[getBlobKey(id)]
 	isRevoked := isListed && revokedEpoch >= epoch
-	return t.checkTime, !t.checkTime.IsZero() && !isRevoked && epoch >= max(t.minEpoch, t.droppedEpoch)
+	return t.checkTime, !t.checkTime.IsZero() && !isRevoked && epoch >= max(t.minEpoch, t.changes.minEpoch)
 }
