@@ -61,8 +61,11 @@ type Progress struct {
 }
 
 // Downlink hands out credit for the classes below reads, at the rate that its controller infers. It holds its mutex
-// during no callback but Socket's.
+// during no callback but Socket's and GetUplinkRate.
 type Downlink struct {
+	// GetUplinkRate, unless nil, is Uplink.GetRate of the same process. It must be set before the first HandleProgress.
+	GetUplinkRate func() int
+
 	epoch time.Time // the origin of this process's timestamps
 
 	mutex      sync.Mutex
@@ -163,6 +166,9 @@ func (d *Downlink) getGrantSize(state *Receiver) int {
 // HandleProgress runs on the reader of the connection.
 func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 	d.mutex.Lock()
+	if d.GetUplinkRate != nil {
+		d.controller.followUplink(float64(d.GetUplinkRate()))
+	}
 	// Time in the socket's buffer means that this process is busy, not its link.
 	readDelay := state.Socket.GetReadDelay()
 	now := time.Since(d.epoch)

@@ -21,8 +21,12 @@ type overtakingDetector struct {
 // mayOvertake reports whether a write of class waits only for its own connection's bytes of that class. Only uploads
 // do, since the other classes leave from nodes, where a wrong guess would put their bytes before those of reads.
 func (d *overtakingDetector) mayOvertake(class Class, now time.Time) bool {
-	return class == ClassWrite &&
-		(now.Sub(d.overtakingTime) < overtakingWindow || now.Sub(d.probeTime) >= probeInterval)
+	return d.hasSeparateQueues(class, now) || class == ClassWrite && now.Sub(d.probeTime) >= probeInterval
+}
+
+// hasSeparateQueues is mayOvertake without the probes.
+func (d *overtakingDetector) hasSeparateQueues(class Class, now time.Time) bool {
+	return class == ClassWrite && now.Sub(d.overtakingTime) < overtakingWindow
 }
 
 // checkWrite follows a measurement at the end of the write of written, which began at startTime.

@@ -54,6 +54,9 @@ type rateController struct {
 	rate   float64
 	growth float64 // the next relative increase; it accelerates while no queue appears
 
+	// uplinkRate is the highest rate of the uplink since followUplink last saw it fall, or 0 if it is not limited.
+	uplinkRate float64
+
 	recentCuts      float64
 	jitterTolerance time.Duration
 
@@ -66,6 +69,19 @@ type rateController struct {
 
 func newRateController() rateController {
 	return rateController{rate: initialDownlinkRate, growth: maxGrowth}
+}
+
+// followUplink restarts the search from uplinkRate when that has halved, or is no longer 0. A link that slows down usually
+// does so in both directions, and bursts of credit at many times its rate yield too few samples for addSample to find the
+// queue. A faster downlink regains a factor of 10 in about 100 ms. See journal/design/uploads-beside-reads.md.
+func (r *rateController) followUplink(uplinkRate float64) {
+	hasFallen := uplinkRate > 0 && (r.uplinkRate == 0 || uplinkRate < r.uplinkRate/2)
+	if hasFallen && r.rate > uplinkRate {
+		r.rate, r.growth = uplinkRate, maxGrowth
+	}
+	if hasFallen || uplinkRate == 0 || uplinkRate > r.uplinkRate {
+		r.uplinkRate = uplinkRate
+	}
 }
 
 // addSample returns how long grants must pause for the queue to drain; usually 0.

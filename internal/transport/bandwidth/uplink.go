@@ -206,7 +206,10 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	u.pacer.addWrite(&u.meter, head.Class, grant.Size, now)
 	u.reservedSize, u.reservedAt = u.reservedSize+grant.Size, now
 	u.setTimer(now, reservationTime)
-	if isBusy {
+	if u.overtaking.hasSeparateQueues(head.Class, now) {
+		// The other connections' bytes do not delay this write, and the receiver would discount a queue of its own.
+		grant.LocalDelay = u.meter.getDrainTime(s.backlog.size)
+	} else if isBusy {
 		grant.LocalDelay = u.meter.getDrainTime(u.meter.size + u.reservedSize)
 	}
 	return grant

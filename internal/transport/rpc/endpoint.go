@@ -63,6 +63,7 @@ func NewEndpoint(config Config) *Endpoint {
 			"received"),
 		connections: map[*connection]struct{}{}, peers: map[identity.Peer]*peerState{},
 	}
+	e.downlink.GetUplinkRate = e.uplink.GetRate
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
