@@ -183,3 +183,34 @@ All three tables are in the layout `full`, and new clusters are `lean`. One mach
 3. At what rate does the routed fleet give way, and what gives way first?
 
 A twentieth of the fleet checks the scripts first.
+
+## The fourth table
+
+`7991b41b` in `lean`, seed 52011, on 256 new VMs of 4 cores **as they came**: a mean steal time of 11%, and up to 63%. One run each, with profiles on: 15 s of steady load, then the launch, and the cut-off at 30 s.
+The limits are those of the first table. No answer was wrong. **Both runs are void, and fail the limit on errors.**
+
+The generators ran on the gateways' VMs after all. On the twentieth, four generators of their own served six gateways, and one gateway with 42% of steal time took the two generators that used it along: their retries filled their
+10,000 connections, which failed their reads at healthy gateways too. 120 generators of their own would need over 256 VMs, and this network then delays packets by seconds.
+
+| | Limit | With fills | A build that never fills |
+|---|---|---|---|
+| **Typical read,** steady; in the launch | 3.3 ms cold | 16; 18 ms | 17; 19 ms |
+| Its stages, ms: lag, client, gateway, **fetch**, body | | 0.7, 0.9, 0.1, **16.1**, 0.1 | 0.6, 0.8, 0.1, **16.4**, 0.1 |
+| p99 by generator: median, p90, last | about 20 ms | 67, 311 ms, infinite | 91, 559 ms, infinite |
+| The median generator's p99 in a steady second; in the launch's first | | 56; 88 ms | 76; 116 ms |
+| Failed reads; the gateways that had nearly all of them | 0 | 2.0%; 3 | 4.3%; 8 |
+| Steal time of those gateways | | 43 to 51% | 10 to 51% |
+| **Phase: the controller starts the epoch** | 0.1 s | 3.1 s | 5.2 s |
+| **Phase: a new owner holds its data:** median; p90 | 8.7 s | 32 s; not within 35 s | not within 21 s |
+| Gateway VMs (median): Gimbal, generator, steal, idle; the rest is the tunnels | | 15, 8, 6, 49% | 14, 7, 7, 50% |
+| Node VMs (median): Gimbal, steal, idle; waiting for a disk | | 17, 6, 53%; 0 | 19, 7, 48%; 0 |
+| Cores in a steady second: gateways, nodes | 10 | 65, 72 | 66, 86 |
+| Fetches of slivers in a steady second; in the launch's first | | 2,400; 6,400 | 6,400; 20,900 |
+| A gateway's resident memory, with a cache of 95 MiB: median, last | | 395, 797 MiB | 372, 972 MiB |
+
+- **Fills pay under the present rule.** They replace the slivers after a declined copy, which saves a sixth of the nodes' cores and a quarter of the typical p99. They cost the gateways nothing.
+- **The last were last because they had stopped reading whole copies.** A healthy gateway read 19,139 copies, and two of the collapsed ones 160 and 5. They read slivers instead, at several times the cost. One of them had only 10% of steal
+  time, so that state sustains itself.
+- **The second peak is gone.** The nodes still take 20 to 50 more cores for four seconds after the epoch arrives, and the median generator's p99 does not move then.
+- **A copy costs its many small writes.** A node spends 7% of its time on reading copies, and 35% on sending, most of it after a wake-up by the uplink's pacer.
+- **A gateway's memory is the collector's target,** which doubles the cache too: 191 MB were live, and the target was 334 MB.
