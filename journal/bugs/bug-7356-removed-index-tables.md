@@ -7,6 +7,8 @@
   It now checks the manifest alone, because a check of the logs has since become a state of the flush loop.
 - **Tests.** `TestRemovedTablesAndMarkersAreRestored` and `TestTableThatCannotBeRestoredRequiresReopen` replace `TestRemovedTableOrMarkerRequiresReopen`, which required the loss.
 - **Cost.** One descriptor per table. A table that is restored passes through memory.
-- **Open.** The removal of the manifest still destroys the index. Pebble appends to it, so a fix would have to move its descriptor to a copy between two writes, and tell a removed file from a replaced directory. That was not tried.
-  No node can prevent a removal while it is stopped, or within 2 s of a crash.
-  The expected failure is `TestRecordsSurviveTheRemovalOfTheManifest`.
+- **The manifest** was left open at first, since Pebble appends to it. The store now copies it from its descriptor, and moves that to the copy between two of Pebble's calls (`manifest_file.go`).
+  It does so before the next acknowledgement, and only if the index's directory is still the same one. Any other directory or manifest still ends all writes, and the store reopens.
+  The test of the removal of all files showed a second cause: Pebble opens tables lazily, and took a missing one for corruption if it came before the restore. It now reads the kept descriptor.
+  `TestRecordsSurviveTheRemovalOfTheManifest` and `TestRemovedManifestIsRestoredAfterAWriteError` show both. The test that required a reopen after the manifest's removal now removes the directory.
+- **Limit.** No node can prevent a removal while it is stopped, or within 2 s of a crash: the bytes then exist nowhere.

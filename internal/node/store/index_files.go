@@ -27,23 +27,49 @@ type trackedFiles struct {
 	infos map[string]fs.FileInfo
 	// checkedLogs has the logs that were linked at a check after their latest write.
 	checkedLogs map[string]bool
+	// manifest is the latest one, or nil.
+	manifest *manifestFile
 }
 
 func isManifest(name string) bool { return strings.HasPrefix(path.Base(name), manifestFilePrefix) }
 
-func (t *trackedFiles) addFile(name string, file vfs.File) error {
+// addFile returns the descriptor that replaces file, which has just been created. After an error that is file.
+func (t *trackedFiles) addFile(fileSystem vfs.FS, name string, file vfs.File) (vfs.File, error) {
 	if path.Ext(name) != ".log" && !isManifest(name) {
-		return nil
+		return file, nil
 	}
 	info, err := file.Stat()
+	var directoryInfo fs.FileInfo
+	if err == nil && isManifest(name) {
+		directoryInfo, err = fileSystem.Stat(fileSystem.PathDir(name))
+	}
 	if err != nil {
-		return err
+		return file, err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.infos, func(other string, _ fs.FileInfo) bool { return isManifest(name) && isManifest(other) })
+	if isManifest(name) {
+		maps.DeleteFunc(t.infos, func(other string, _ fs.FileInfo) bool { return isManifest(other) })
+		t.manifest = &manifestFile{File: file, name: name, directoryInfo: directoryInfo, lock: make(chan struct{}, 1)}
+		file = t.manifest
+	}
 	t.infos[name] = info
-	return nil
+	return file, nil
+}
+
+func (t *trackedFiles) getManifest() *manifestFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.manifest
+}
+
+// replaceInfo does nothing unless name is tracked.
+func (t *trackedFiles) replaceInfo(name string, info fs.FileInfo) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.infos[name] != nil {
+		t.infos[name] = info
+	}
 }
 
 func (t *trackedFiles) forgetFile(name string) {
@@ -116,13 +142,16 @@ func (t *trackedFiles) listUnlinkedFiles(fileSystem vfs.FS) (names []string) {
 }
 
 // replaceUnlinkedFiles reports whether every committed batch is in linked files. If a log is unlinked, it first flushes
-// the memtables, and stops waiting for that only if the disk fails after closing is closed. An unlinked manifest ends
-// all writes, since a flush would remove logs that the manifest on disk still needs.
+// the memtables, and stops waiting for that only if the disk fails after closing is closed. A manifest that cannot be
+// restored ends all writes, since a flush would remove logs that the manifest on disk still needs.
 func (d *database) replaceUnlinkedFiles(closing <-chan struct{}) (isDurable bool) {
 	names := d.fs.files.listUnlinkedFiles(d.fs)
 	if slices.ContainsFunc(names, isManifest) {
-		d.fs.abandon()
-		d.fs.retryOperation(func() error { return errManifestUnlinked })
+		if !d.restoreManifest() {
+			d.fs.abandon()
+			d.fs.retryOperation(func() error { return errManifestUnlinked })
+		}
+		names = slices.DeleteFunc(names, isManifest)
 	}
 	if len(names) == 0 || d.fs.isFrozen() {
 		return !d.fs.isFrozen()

@@ -50,9 +50,9 @@ func TestRecordsSurviveTheRemovalOfTheLog(t *testing.T) {
 	}
 }
 
-func TestRemovedManifestEndsSyncsAndRequiresReopen(t *testing.T) {
+func TestRemovedIndexDirectoryEndsSyncsAndRequiresReopen(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.removeIndexFiles("/MANIFEST-")
+		require.NoError(t, f.disk.RemoveAll("/data/index"))
 		require.Error(t, f.syncNewRecord(blob.ID{}))
 		require.ErrorIs(t, <-f.runResult, ErrReopen)
 		f.stopStore()

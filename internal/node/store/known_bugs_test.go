@@ -7,22 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/knownbug"
-	"github.com/vanterra/gimbal/internal/blob"
 )
-
-func TestRecordsSurviveTheRemovalOfTheManifest(t *testing.T) {
-	knownbug.ExpectFailure(t, 7356)
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.syncNewRecord(blob.ID{}))
-		f.stopStore()
-		f.startStore() // Open writes the log to a table.
-		f.removeIndexFiles("/" + manifestFilePrefix)
-		f.runWithReopens(time.Minute)
-		f.stopStore()
-		f.startStore()
-		require.Equal(t, 1, f.GetRecordCount(0))
-	})
-}
 
 func TestTruncatedPairLeavesLostFoundAfterItsDeletion(t *testing.T) {
 	knownbug.ExpectFailure(t, 7357)

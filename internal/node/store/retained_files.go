@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,27 @@ import (
 type retainedFiles struct {
 	mutex sync.Mutex
 	files map[string]vfs.File // by path; nil for a marker, and for a table that could not be opened
+	// swappedFiles has the descriptors that swapFile has taken out of files.
+	swappedFiles map[string]vfs.File
+}
+
+// borrowedFile is a descriptor of retainedFiles. That stays open until Pebble removes the table, after its last read.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+// Open lets Pebble read a table that another program has removed and that is not yet restored. It would take that for corruption.
+func (r *retryFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := r.FS.Open(name, options...)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	r.retained.mutex.Lock()
+	defer r.retained.mutex.Unlock()
+	if retained := cmp.Or(r.retained.files[name], r.retained.swappedFiles[name]); retained != nil {
+		return borrowedFile{retained}, nil
+	}
+	return nil, err
 }
 
 func isTable(name string) bool  { return path.Ext(name) == ".sst" }
@@ -57,6 +79,9 @@ func (r *retainedFiles) swapFile(name string, file vfs.File) (_ vfs.File, isList
 	defer r.mutex.Unlock()
 	if _, isListed = r.files[name]; isListed {
 		file, r.files[name] = r.files[name], file
+	}
+	if delete(r.swappedFiles, name); isListed && file != nil {
+		r.swappedFiles[name] = file
 	}
 	return file, isListed
 }

@@ -46,7 +46,7 @@ func newRetryFS(base vfs.FS, onError func(error)) *retryFS {
 	r := &retryFS{FS: base, onError: onError, abandoned: make(chan struct{}), failing: make(chan struct{})}
 	r.abandon = sync.OnceFunc(func() { close(r.abandoned) })
 	r.runAttempt, r.files.infos, r.retained.files = runOnce, map[string]fs.FileInfo{}, map[string]vfs.File{}
-	r.files.checkedLogs = map[string]bool{}
+	r.files.checkedLogs, r.retained.swappedFiles = map[string]bool{}, map[string]vfs.File{}
 	return r
 }
 
@@ -128,7 +128,7 @@ func (r *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		if file, err = r.FS.Create(name, category); err != nil {
 			return err
 		}
-		if err = r.files.addFile(name, file); err != nil {
+		if file, err = r.files.addFile(r.FS, name, file); err != nil {
 			_ = file.Close() // nothing was written
 		}
 		return err
