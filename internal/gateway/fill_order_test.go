@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 )
@@ -100,9 +99,8 @@ func TestFetchThatAPeerWaitsForStartsNoFill(t *testing.T) {
 	})
 }
 
-// Bug 6570: a slow peer is probed only by a read that no whole copy serves.
+// Bug 6570.
 func TestPeerThatBecomesFastIsAskedBeforeAWholeCopyAgain(t *testing.T) {
-	knownbug.ExpectFailure(t, 6570)
 	runDistantGroup(t, func(t *testing.T, g *fillGroup, b testBlob) {
 		g.network.SetDelay(0, 0)
 		for range 60 {
@@ -111,5 +109,38 @@ func TestPeerThatBecomesFastIsAskedBeforeAWholeCopyAgain(t *testing.T) {
 		}
 		g.members[0].requireRead(b)
 		require.Equal(t, "HIT", g.members[1].requireRead(b))
+	})
+}
+
+func TestPeerIsAskedSoonAfterOneSlowFill(t *testing.T) {
+	runFillGroup(t, 2, func(t *testing.T, g *fillGroup) {
+		g.copyAge = time.Second
+		readBlobs := func(count int) {
+			for range count {
+				g.members[0].requireRead(g.addBlobOfOwner(1, 1000))
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		time.Sleep(time.Hour)
+		readBlobs(10)
+		g.network.SetDelay(10*time.Millisecond, 10*time.Millisecond)
+		readBlobs(1)
+		g.network.SetDelay(0, 0)
+		readBlobs(20)
+		b := g.addBlobOfOwner(1, 1000)
+		g.members[0].requireRead(b)
+		require.Equal(t, "HIT", g.members[1].requireRead(b))
+	})
+}
+
+func TestDistantPeerIsSeldomProbed(t *testing.T) {
+	runDistantGroup(t, func(t *testing.T, g *fillGroup, _ testBlob) {
+		time.Sleep(2 * time.Minute)
+		callCount := g.servedCount.Load()
+		for range 600 {
+			g.members[0].requireRead(g.addBlobOfOwner(1, 1000))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.InDelta(t, 2, g.servedCount.Load()-callCount, 1)
 	})
 }

@@ -37,6 +37,8 @@ type fillGroup struct {
 	isLinkLimited   atomic.Bool
 	isUplinkLimited atomic.Bool
 	contentOffset   int
+	// servedCount counts the fills and probes that the gateways have served.
+	servedCount atomic.Int64
 	// copyAge, unless 0, makes every gateway read whole copies, whose results are that old.
 	copyAge time.Duration
 	// beforeCopy, if set, precedes a read of a copy by the gateway with memberIndex, and may fail it.
@@ -66,6 +68,7 @@ func runFillGroup(t *testing.T, gatewayCount int, test func(t *testing.T, g *fil
 			require.NoError(t, err)
 			go func() {
 				_ = endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
+					g.servedCount.Add(1)
 					call.RewritePart = g.rewritePart
 					return member.gateway.HandleFill(ctx, call)
 				})

@@ -34,6 +34,10 @@ const (
 	maxSampleAge    = 500 * time.Millisecond
 	// probeIntervalPerPeer times the gateway count separates the empty fills that measure a peer which is being skipped.
 	probeIntervalPerPeer = 8 * time.Millisecond
+	// FastPeers probes a peer that it skips after 1/slowProbeDivisor of the time since that peer was last fast, and at least
+	// every maxSlowProbeInterval. So a short delay is soon forgotten, and peers that are always distant cost few probes.
+	slowProbeDivisor     = 4
+	maxSlowProbeInterval = 30 * time.Second
 )
 
 // PeerConfig lets gateways fill their caches from each other, so that the nodes send a popular stripe once instead of
@@ -74,6 +78,8 @@ type peer struct {
 	// silenceTime is when the first request since the last acknowledgement was sent, or nil.
 	silenceTime atomic.Pointer[time.Time]
 	sampleTime  atomic.Pointer[time.Time]
+	// fastTime is when a sample was last at most minOverheadLimit, or else when the peer joined.
+	fastTime atomic.Pointer[time.Time]
 	// stall is nil unless a fill has failed after the peer acknowledged it. Probes do not show such a fault.
 	stall atomic.Pointer[peerStall]
 }
@@ -139,7 +145,12 @@ func (p *Peers) selectFill(request Request, nodeTime, maxOverhead time.Duration)
 		return nil
 	}
 	isAdmitted := func(other *peer) bool {
-		return other.overhead.GetMean() <= maxOverhead && table.admitFill(other, request, nodeTime)
+		if other.overhead.GetMean() <= maxOverhead {
+			return table.admitFill(other, request, nodeTime)
+		}
+		now := time.Now()
+		table.sendProbeIfDue(other, now, min(now.Sub(*other.fastTime.Load())/slowProbeDivisor, maxSlowProbeInterval))
+		return false
 	}
 	if holderID := request.delegation.gatewayID; holderID != "" {
 		index := slices.IndexFunc(table.peers, func(other *peer) bool { return other.target.ID == holderID })
@@ -162,14 +173,20 @@ func (t *peerTable) admitFill(p *peer, request Request, nodeTime time.Duration) 
 	if overhead > limit {
 		limit = max(limit, min(outlierFactor*t.getMedianOverhead(p), timeoutNodeTimes*nodeTime))
 	}
-	switch silence := p.getSilence(now); {
-	case silence > timeoutNodeTimes*max(limit, nodeTime):
-	case overhead <= limit:
-		return p.claimFill(now, nodeTime)
-	case silence == 0 && now.Sub(*p.sampleTime.Load()) > probeIntervalPerPeer*time.Duration(len(t.peers)):
+	if overhead > limit {
+		t.sendProbeIfDue(p, now, 0)
+		return false
+	}
+	return p.getSilence(now) <= timeoutNodeTimes*max(limit, nodeTime) && p.claimFill(now, nodeTime)
+}
+
+// sendProbeIfDue probes p if no acknowledgement is awaited, and its last sample is older than minInterval and than its
+// share of the gateway's probes.
+func (t *peerTable) sendProbeIfDue(p *peer, now time.Time, minInterval time.Duration) {
+	interval := max(probeIntervalPerPeer*time.Duration(len(t.peers)), minInterval)
+	if p.silenceTime.Load() == nil && now.Sub(*p.sampleTime.Load()) > interval {
 		p.sendProbe()
 	}
-	return false
 }
 
 // getMedianOverhead returns the median of up to medianPeerCount peers other than excluded, or 0 if there is none.
@@ -190,7 +207,11 @@ func (t *peerTable) getMedianOverhead(excluded *peer) time.Duration {
 
 // addSample gives sample more weight the older the previous one is.
 func (p *peer) addSample(sample time.Duration) {
-	age := time.Since(*p.sampleTime.Swap(new(time.Now())))
+	now := new(time.Now())
+	age := now.Sub(*p.sampleTime.Swap(now))
+	if sample <= minOverheadLimit {
+		p.fastTime.Store(now)
+	}
 	weight := min(max(age.Seconds()/maxSampleAge.Seconds(), minSampleWeight), 1)
 	p.overhead.Store(ewma.UpdateMean(p.overhead.Load(), int64(min(sample, maxOverheadSample)), weight))
 }
@@ -261,6 +282,7 @@ func (p *Peers) getTable() *peerTable {
 		if known[target] == nil {
 			known[target] = &peer{Peers: p, target: target, seed: route.NewSeed(id)}
 			known[target].sampleTime.Store(&time.Time{})
+			known[target].fastTime.Store(new(time.Now()))
 		}
 		next.peers = append(next.peers, known[target])
 	}
