@@ -20,6 +20,8 @@ import (
 
 const (
 	copyMissWeight = 1.0 / 32
+	// maxCopyRoundTrip limits the time that a blob of unknown size may lose to a declined request.
+	maxCopyRoundTrip = 8 * time.Millisecond
 	// The median size of blobs starts at initialReadSize, and a sample moves it by at most 1/sizeStepDivisor.
 	initialReadSize = 128 << 10
 	sizeStepDivisor = 16
@@ -52,10 +54,6 @@ func (h CopyHolder) GetTimeout() time.Duration { return h.timeout }
 // than a fetch of slivers, which takes sliverTime. The holder knows its own link best, and may still decline.
 func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration) (CopyHolder, bool) {
 	p, typical := d.getPlacement(request.ID), d.stats.Load()
-	// Without the size, the holder may decline. That costs a round trip, which is too much on a long path.
-	if request.Record == nil && typical.pathSeconds > unlimitedRequestCost/2 {
-		return CopyHolder{}, false
-	}
 	params := p.committee.Params
 	shard := wire.GetCopyShard(params, request.ID)
 	index := slices.IndexFunc(p.holders, func(h holder) bool { return h.shard == shard })
@@ -63,6 +61,10 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 		return CopyHolder{}, false
 	}
 	owner, now := p.holders[index].peer, time.Now()
+	// Without the size, the holder may decline. That costs a round trip, which is too much on a long path.
+	if request.Record == nil && d.isDistant(owner, typical) {
+		return CopyHolder{}, false
+	}
 	e := owner.node.getCopyEstimate(now, request.Class, typical, d.copyRate.addSample(now, 0, 0, copyRateTimeConstant))
 	missShare := d.copyMisses.addSample(now, 0, 0, missTimeConstant)
 	transferSeconds := (1-missShare)*sliverTime.Seconds() + wire.MaxCopyLinkTime.Seconds() - e.delay
@@ -87,6 +89,16 @@ func (d *Downloader) SelectCopyHolder(request Request, sliverTime time.Duration)
 		holder.timeout *= streamDelayFactor
 	}
 	return holder, holder.maxSize >= holder.expectedSize
+}
+
+// isDistant reports whether the round trip to target is above maxCopyRoundTrip. The time of a reply includes this gateway's
+// wait for a core, so it is only an upper bound. The kernel's measurement does not include that wait.
+func (d *Downloader) isDistant(target *peer, typical *clusterStats) bool {
+	if typical.latencySeconds <= maxCopyRoundTrip.Seconds() {
+		return false
+	}
+	roundTrip := d.config.Client.Endpoint.GetRoundTrip(wire.GetTarget(target.member))
+	return roundTrip == 0 || roundTrip > maxCopyRoundTrip
 }
 
 // sizeMedian tracks the median size of recent blobs. Concurrent samples may be lost.

@@ -86,29 +86,31 @@ func TestHolderIsAskedUnlessItsRateIsFarBelowTheTypicalOne(t *testing.T) {
 	})
 }
 
+// Bugs 6061 and 7840.
 func TestGatewayThatIsShortOfCPUTimeKeepsAskingForCopies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}, 4, 200_000)
-		request := Request{ID: c.record.ID, StripeCount: 1, Class: rpc.ClassRead}
-		// selectAfter lets every node's replies take latency for duration.
-		selectAfter := func(latency, duration time.Duration) bool {
-			for range duration / time.Second {
-				time.Sleep(time.Second)
-				f := newFetch(t.Context(), c.downloader, request, nil)
-				for _, member := range f.placement.peers {
-					member.node.mutex.Lock()
-					member.node.latency = latency
-					member.node.mutex.Unlock()
+	for name, test := range map[string]struct {
+		roundTrip, replyDelay time.Duration
+		isExpected            bool
+	}{
+		"short path":                      {2 * time.Millisecond, 0, true},
+		"short path, starved since start": {2 * time.Millisecond, 20 * time.Millisecond, true},
+		"long path":                       {20 * time.Millisecond, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}, 4, 200_000)
+				c.network.SetDelay(test.roundTrip/2, test.roundTrip/2)
+				c.editAllNodes(func(b *behavior) { b.statusDelay = test.replyDelay })
+				request := Request{ID: c.record.ID, StripeCount: 1, Class: rpc.ClassRead}
+				for range 12 {
+					for range 10 {
+						c.requireOutcome(nil)
+					}
+					_, isFaster := c.downloader.SelectCopyHolder(request, 4*(test.roundTrip+test.replyDelay)+20*time.Millisecond)
+					require.Equal(t, test.isExpected, isFaster)
+					time.Sleep(time.Minute)
 				}
-				f.updateStats()
-				f.close()
-			}
-			_, isFaster := c.downloader.SelectCopyHolder(request, 4*latency+20*time.Millisecond)
-			return isFaster
-		}
-		require.False(t, selectAfter(20*time.Millisecond, time.Second), "a long path")
-		require.True(t, selectAfter(2*time.Millisecond, time.Second))
-		require.True(t, selectAfter(20*time.Millisecond, time.Minute), "slivers would take even more CPU time")
-		require.False(t, selectAfter(20*time.Millisecond, 10*time.Minute), "the path has changed")
-	})
+			})
+		})
+	}
 }

@@ -12,8 +12,6 @@ import (
 
 const (
 	statsInterval = 5 * time.Millisecond
-	// clusterStats.pathSeconds rises by at most this many seconds per second.
-	pathRiseRate = 0.001 / 60
 
 	// A stripe goes to one more node only if that saves more seconds than the request cost. While links are the limit,
 	// the cost is about one sliver at 50 Mbit/s, and reads spread out. Otherwise delays come from the CPU time of
@@ -34,11 +32,9 @@ type clusterStats struct {
 	updateTime     time.Time
 	secondsPerByte float64
 	latencySeconds float64 // of a round trip
-	// pathSeconds is a slowly rising minimum of latencySeconds, which a gateway that is short of CPU time does not raise.
-	pathSeconds float64
-	requestCost float64
-	hedgeDelay  time.Duration
-	queueDelay  time.Duration
+	requestCost    float64
+	hedgeDelay     time.Duration
+	queueDelay     time.Duration
 	// responseDelay is the time to a reply's first part beyond the round trip. It includes the waits for a core.
 	responseDelay time.Duration
 	queueTrend    queueTrend
@@ -69,7 +65,6 @@ func (f *fetch) updateStats() {
 	s := d.newSelector(f.placement, f.now, rpc.ClassRead, nil)
 	next := summarizeEstimates(s.estimates, f.fullSliverSize)
 	next.updateTime = f.now
-	next.pathSeconds = min(next.latencySeconds, cmp.Or(previous.pathSeconds, next.latencySeconds)+pathRiseRate*f.now.Sub(previous.updateTime).Seconds())
 	next.queueTrend = previous.queueTrend.addSample(f.now, f.now.Sub(previous.updateTime), next.queueDelay+next.responseDelay)
 	if d.stats.CompareAndSwap(previous, next) {
 		f.sendProbes(s)

@@ -73,6 +73,25 @@ func (e *Endpoint) IsConnected(target Target, class Class) bool {
 	return r != nil && r.client != nil
 }
 
+// GetRoundTrip returns the smallest round-trip time that the kernel has measured on the connection for reads from target,
+// or 0 if that is unknown. It makes a system call.
+func (e *Endpoint) GetRoundTrip(target Target) time.Duration {
+	var client *clientConnection
+	shard := e.routes.lockShard(target)
+	if r := shard.routes[routeKey{target: target, lane: ClassRead.GetLane()}]; r != nil {
+		client = r.client
+	}
+	if shard.mutex.Unlock(); client == nil {
+		return 0
+	}
+	client.mutex.Lock()
+	conn := client.conn
+	if client.mutex.Unlock(); conn == nil {
+		return 0
+	}
+	return conn.GetRoundTrip()
+}
+
 // KeepConnected opens the connection for class in the background, so that a burst of calls needs no handshake. Without
 // calls, the connection then stays open for at least 270 s.
 func (e *Endpoint) KeepConnected(target Target, class Class) {
