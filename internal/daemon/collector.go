@@ -11,7 +11,8 @@ import (
 // A gateway's heap is mostly stripes, which hold no pointers and which GOGC would count. A collection takes time in
 // proportion to the other, scanned, memory. journal/design/http-server.md compares this rule with fixed settings.
 const (
-	garbagePerScannedByte = 4
+	// With the connections to 1,100 nodes about 36 MB are scanned, which garbagePerScannedByte keeps at minGarbageSize.
+	garbagePerScannedByte = 1.5
 	minGarbageSize        = 64 << 20
 	// runtimeOverheadSize is what heap and stacks may take beyond the cache and the read memory. With the program and
 	// the runtime's metadata, a gateway then stays within 256 MiB of those two.
@@ -37,6 +38,11 @@ func configureCollector(ctx context.Context, available resources, limits gateway
 	}
 }
 
+// getGarbageSize returns the allocation between two collections. unusedSize is what the heap's target leaves.
+func getGarbageSize(scannedSize, unusedSize int64) int64 {
+	return max(min(int64(garbagePerScannedByte*float64(scannedSize)), unusedSize), minGarbageSize)
+}
+
 // updateGCPercent sets GOGC now and after each collection, until ctx ends. Garbage beyond minGarbageSize does not take
 // the heap and the stacks above targetSize.
 func updateGCPercent(ctx context.Context, targetSize int64, currentPercent int) {
@@ -48,7 +54,7 @@ func updateGCPercent(ctx context.Context, targetSize int64, currentPercent int) 
 	metrics.Read(samples)
 	getSize := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	liveSize, scannedSize, scannedStackSize, stackSize := getSize(0), getSize(1), getSize(2), getSize(3)
-	garbageSize := max(min(garbagePerScannedByte*scannedSize, targetSize-liveSize-stackSize), minGarbageSize)
+	garbageSize := getGarbageSize(scannedSize, targetSize-liveSize-stackSize)
 	percent := int(min(max(100*garbageSize/max(liveSize+scannedStackSize, 1), 1), maxGCPercent))
 	// A change stops the world, so small ones are skipped.
 	if 8*max(percent-currentPercent, currentPercent-percent) > percent {

@@ -27,3 +27,12 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	runtime.KeepAlive(liveData)
 	waitForPercent(func(percent uint64) bool { return percent > 100 })
 }
+
+// Bug 7841.
+func TestGarbageGrowsOnlyBeyondTheConnectionsOfALargeCluster(t *testing.T) {
+	const clusterScannedSize, unusedSize = 40e6, 512 << 20 // as measured with 1,100 nodes and 120 gateways
+	require.EqualValues(t, minGarbageSize, getGarbageSize(clusterScannedSize, unusedSize))
+	require.EqualValues(t, 300<<20, getGarbageSize(200<<20, unusedSize))
+	require.EqualValues(t, unusedSize, getGarbageSize(1<<30, unusedSize))
+	require.EqualValues(t, minGarbageSize, getGarbageSize(1<<30, -1))
+}
