@@ -128,7 +128,7 @@ func (f *fetch) sendRequest(chosen assignment, withContent bool) {
 	}
 	r.committee = f.placement.committee
 	f.check.PrepareRequest(&header)
-	r.call = f.downloader.config.Client.Endpoint.Start(wire.GetTarget(target.member), rpc.Request{
+	r.call = f.downloader.config.Client.Endpoint.StartInlineIfIdle(wire.GetTarget(target.member), rpc.Request{
 		Method: wire.MethodRead, Class: class, Priority: f.StartTime.UnixNano(), Header: codec.Marshal(header),
 	}, r)
 }

@@ -66,7 +66,7 @@ func (e *Endpoint) startCall(call *PendingCall, target Target, request Request) 
 	if err != nil {
 		return err
 	}
-	return client.addCall(call, message, request.isInline)
+	return client.addCall(call, message, request.maxInlineCallCount)
 }
 
 // Cancel ends the call with context.Canceled, unless it has ended. The request's memory is not read
@@ -152,7 +152,7 @@ func (c *clientConnection) onSent(callID uint32, _ frameKind) {
 	}
 }
 
-func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage, isInline bool) error {
+func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage, maxInlineCallCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.refusal != nil && (c.conn == nil || c.err != nil) {
@@ -168,7 +168,7 @@ func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage, i
 	request.next.callID = c.lastCallID
 	c.calls[c.lastCallID] = call
 	c.idleTicks = 0
-	if c.pushMessage(&call.outbox, request); isInline {
+	if c.pushMessage(&call.outbox, request); len(c.calls) <= maxInlineCallCount {
 		c.writeInline()
 	} else {
 		c.startWriter()

@@ -71,7 +71,7 @@ func FuzzConnectionReleasesEverything(f *testing.F) {
 		server.cancelAllCalls()
 
 		client, receiver := newClientConnection(endpoint, routeKey{lane: ClassWrite}), &singlePartReceiver{done: make(chan error, 2)}
-		require.NoError(t, client.addCall(&PendingCall{receiver: receiver}, newOutgoingMessage(frame{kind: frameRequest}, nil, nil), false))
+		require.NoError(t, client.addCall(&PendingCall{receiver: receiver}, newOutgoingMessage(frame{kind: frameRequest}, nil, nil), 0))
 		err := client.run(newScriptedConn(data))
 		client.mutex.Lock()
 		client.failCallsAndUnlock(err)

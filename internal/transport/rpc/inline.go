@@ -8,7 +8,14 @@ import (
 // StartInline is Start for a caller that waits for the reply next. It writes a small request on the caller's goroutine,
 // which saves waking a thread. It never blocks either, but it makes a system call.
 func (e *Endpoint) StartInline(target Target, request Request, receiver Receiver) *PendingCall {
-	request.isInline = true
+	request.maxInlineCallCount = maxClientCalls
+	return e.Start(target, request, receiver)
+}
+
+// StartInlineIfIdle is StartInline if the connection has no other call, and otherwise Start. It is for the many requests
+// of a fan-out: on busy connections a writer goroutine merges them into fewer writes.
+func (e *Endpoint) StartInlineIfIdle(target Target, request Request, receiver Receiver) *PendingCall {
+	request.maxInlineCallCount = 1
 	return e.Start(target, request, receiver)
 }
 

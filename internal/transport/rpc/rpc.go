@@ -78,7 +78,8 @@ type Request struct {
 	// SkipsBackoff dials at once after a failed dial. Concurrent calls still share one dial.
 	SkipsBackoff bool
 
-	isInline bool
+	// The caller writes the request if the connection then has at most maxInlineCallCount calls.
+	maxInlineCallCount int
 }
 
 // Part is one reply message. Its receiver owns it.
