@@ -79,6 +79,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The seeded simulation](design/simulation.md)
 - [Sites](design/sites.md)
 - [Returning the space of released and deleted pairs](design/space-reclamation.md)
+- [When a source loses its pairs](design/stalled-sources.md)
 - [Recognising the wrong disk](design/store-identity.md)
 - [The node's store](design/store.md)
 - [The tombstone floor](design/tombstone-floor.md)

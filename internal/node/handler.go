@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
 )
-
-var errNotReady = errors.New("the node has no committee or no open store yet")
 
 // method is a request handler and the roles that may call it.
 type method struct {
@@ -87,7 +84,7 @@ func (n *Node) Handle(ctx context.Context, call *rpc.Call) error {
 	}
 	current := n.service.Load()
 	if current == nil {
-		return errNotReady
+		return wire.ErrNotReady
 	}
 	// Its records may be those of blobs that have been deleted since.
 	if call.Method == wire.MethodRead && current.store.GetRecency() == store.Old {

@@ -35,7 +35,6 @@ func (m message) isRepairRequest() bool {
 
 func TestHandoverIsCopiedFromASourceThatRestarts(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7711)
 	runWorld(t, newLeanScriptConfig(), func(w *world) {
 		const blobCount = 20
 		s := newScript(w)
@@ -55,7 +54,6 @@ func TestHandoverIsCopiedFromASourceThatRestarts(t *testing.T) {
 
 func TestRebuildDoesNotWaitForAnEvictedNodeWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7712)
 	config := newLeanScriptConfig()
 	config.evictsNodes = true
 	runWorld(t, config, func(w *world) {

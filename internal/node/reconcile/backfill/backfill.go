@@ -139,6 +139,8 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 		b.tickedAt = now
 		b.findLateSources(current)
 		b.startAttempts(current, b.queue.takeDuePairs(now, current.GetEpoch()), false)
+		b.queue.bypassStalledSources(&current.View.RoutingState, now)
+		b.queue.probeStalledSources(current.View, now)
 		b.queue.cancelSlowCalls(now)
 	}
 	if len(b.queue.repairs) > 0 {

@@ -75,6 +75,8 @@ type missingPair struct {
 	sources []committee.NodeID
 	// hasSlowSource means that the last source may have the pair, but was slow or silent.
 	hasSlowSource bool
+	// stalledSource, unless empty, is a source that may have the pair, but has stalled.
+	stalledSource committee.NodeID
 	isUncertified bool
 	isShared      bool // see repair.Pair.IsShared
 	repair        *repair.Pair
@@ -103,6 +105,10 @@ type pairQueue struct {
 	waiting []*missingPair
 
 	sources map[committee.NodeID]*source
+	// probeTimes has the sources that have stalled and not delivered since, with the time of their next probe.
+	probeTimes map[committee.NodeID]time.Time
+	// stallTime is the time since any source has made progress.
+	stallTime time.Duration
 	// usualRate and usualLinkRate are those of the sources, in bytes per second.
 	usualRate, usualLinkRate runningMedian
 	// repairs is the groups that have no source.
@@ -120,7 +126,7 @@ type pairQueue struct {
 func newPairQueue() *pairQueue {
 	return &pairQueue{
 		pairs: map[pairKey]*missingPair{}, slots: map[assignment.Slot]slotCounts{}, untriedCounts: map[int]int{},
-		sources: map[committee.NodeID]*source{}, slowBatchLength: 1,
+		sources: map[committee.NodeID]*source{}, probeTimes: map[committee.NodeID]time.Time{}, slowBatchLength: 1,
 	}
 }
 
@@ -192,6 +198,7 @@ func (q *pairQueue) pushPairs(pairs []*missingPair, sources []committee.NodeID, 
 func (q *pairQueue) finishAttempt(pair *missingPair, now time.Time) (isForgotten bool) {
 	err, isUncertified := pair.err, pair.isUncertified
 	pair.repair, pair.err, pair.isRecordCurrent, pair.hasSlowSource, pair.isUncertified = nil, nil, false, false, false
+	pair.stalledSource = ""
 	isFinished := err == nil || errors.Is(err, errUnneeded)
 	if isFinished && pair.needsRecheck {
 		pair.retryAt, pair.needsRecheck = now, false

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -60,8 +59,14 @@ type source struct {
 	window, inFlightSize int
 	calls                map[*copyCall]bool // in flight
 	minLatency           time.Duration      // of the calls that delivered
-	// progressAt is when the source last delivered, or its first call began.
-	progressAt time.Time
+	// deliveredAt is when a call last ended with data, or zero.
+	deliveredAt time.Time
+	// stallTime is the time without progress; see measureStalls. Meanwhile progressSize bytes have arrived from this
+	// source, and overtakingSize bytes from the others.
+	stallTime                    time.Duration
+	progressSize, overtakingSize int64
+	// isUnavailable means that the latest attempt of a call has failed with wire.IsNodeUnavailable.
+	isStalled, isUnavailable bool
 	// receivedBytes counts the frames of all calls since the last tick. The current window has received windowBytes
 	// in windowTime, of which silentTime is the ticks without any.
 	receivedBytes            atomic.Int64
@@ -130,7 +135,7 @@ func (q *pairQueue) takeStreams(from *source) []*stream {
 // takeCall returns the next call of a running stream, or nil at its end. The call's context derives from ctx.
 func (q *pairQueue) takeCall(ctx context.Context, from *source, running *stream, now time.Time) *copyCall {
 	maxSize := min(maxCallSize, from.window/((callsPerStream-1)*from.getStreamLimit()))
-	call := &copyCall{startedAt: now, done: make(chan struct{})}
+	call := &copyCall{startedAt: now, isProbe: q.hasStalled(from.node), done: make(chan struct{})}
 	for call.size < maxSize && len(call.items) < wire.MaxGroupItems {
 		if running.open == nil || running.open.hasFailed {
 			if len(running.pairs)+len(call.items) == 0 && from.canContinueStream() {
@@ -151,21 +156,9 @@ func (q *pairQueue) takeCall(ctx context.Context, from *source, running *stream,
 	if len(call.items) == 0 {
 		return nil
 	}
-	if len(from.calls) == 0 {
-		from.progressAt = now
-	}
 	from.calls[call], from.inFlightSize = true, from.inFlightSize+call.size
 	call.ctx, call.cancel = context.WithCancelCause(ctx)
 	return call
-}
-
-// finishCall records that call has a reply or has failed.
-func (s *source) finishCall(call *copyCall, now time.Time) {
-	call.cancel(nil)
-	delete(s.calls, call)
-	if len(call.reply.Payload) > 0 {
-		s.progressAt = now
-	}
 }
 
 // releaseCall returns the window of a finished call, whose reply of deliveredSize bytes has been appended.
@@ -206,6 +199,7 @@ func (m *runningMedian) addSample(sample int) {
 
 // measureRates adds elapsed to the window of each source with a call in flight, and judges those whose window is over.
 func (q *pairQueue) measureRates(elapsed time.Duration) {
+	q.measureStalls(elapsed)
 	for _, from := range q.sources {
 		if len(from.calls) == 0 {
 			continue
@@ -280,31 +274,5 @@ func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
 func (q *pairQueue) adaptSlowBatchLength(duration time.Duration) {
 	if q.slowBatchLength = min(2*q.slowBatchLength, wire.MaxGroupItems); duration > rateWindow {
 		q.slowBatchLength = 1
-	}
-}
-
-// cancelSlowCalls ends the calls of each silent source, and the last ones of each slow and late source, so that they do not
-// set the duration of the whole handover. A retry continues, because the slow source may be the only way to obtain it.
-// So does a call whose pairs would only wait for other repairs.
-func (q *pairQueue) cancelSlowCalls(now time.Time) {
-	idleCount := repair.MaxConcurrency - q.repairCount - len(q.repairs)
-	for _, from := range q.sources {
-		timeout := assignment.GetTransferTimeout(from.getLargestCallSize())
-		if idleCount <= 0 {
-			timeout *= busyTimeoutRatio
-		}
-		isSilent := now.Sub(from.progressAt) > timeout
-		isLast, isCancelled := idleCount > 0 && from.shouldBypass() && from.findUnrequestedStream() == nil, false
-		for call := range from.calls {
-			if isSilent {
-				call.cancel(errSourceSilent)
-			} else if isLast && !call.hasRetry {
-				call.cancel(errSourceSlow)
-			}
-			isCancelled = isCancelled || call.ctx.Err() != nil
-		}
-		if isCancelled {
-			idleCount--
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type copyCall struct {
 	cancel    context.CancelCauseFunc
 	reply     rpc.Part
 	done      chan struct{}
+	// isProbe means that the source has stalled, and not delivered since.
+	isProbe bool
 }
 
 // runStream keeps several calls open, and writes their replies in order.
@@ -143,10 +146,18 @@ func (b *Backfiller) runCall(from *source, slot assignment.Slot, call *copyCall)
 			requested = append(requested, item)
 		}
 	}
-	missing, err := b.requestGroups(from, slot, call, requested)
+	missing, err := b.requestWithRetries(from, slot, call, requested)
 	b.mutex.Lock()
-	from.finishCall(call, time.Now())
-	if len(call.reply.Payload) > 0 {
+	call.cancel(nil)
+	delete(from.calls, call)
+	if err == nil {
+		b.queue.recordProgress(from)
+	} else if wire.IsNodeUnavailable(err) {
+		b.queue.bypassSource(from, false, time.Now())
+		b.wakeLoops()
+	}
+	if err == nil && len(call.reply.Payload) > 0 {
+		b.queue.recordDelivery(from, time.Now())
 		b.queue.setLinkRates(from, call.reply.Report.BytesPerSecond, b.Client.Endpoint.GetUplinkRate())
 	}
 	b.mutex.Unlock()
@@ -161,6 +172,22 @@ func (b *Backfiller) runCall(from *source, slot assignment.Slot, call *copyCall)
 		default:
 			size := item.getSize()
 			item.data, payload = payload[:size], payload[size:]
+		}
+	}
+}
+
+// requestWithRetries repeats requestGroups for up to stallTimeout while the source is unavailable, unless it is suspect.
+func (b *Backfiller) requestWithRetries(from *source, slot assignment.Slot, call *copyCall, items []*copyItem) (uint64, error) {
+	var firstFailureTime time.Time
+	for {
+		missing, err := b.requestGroups(from, slot, call, items)
+		firstFailureTime = cmp.Or(firstFailureTime, time.Now())
+		b.mutex.Lock()
+		from.isUnavailable = wire.IsNodeUnavailable(err)
+		canRetry := from.isUnavailable && !b.queue.isSuspect(from, &b.GetRoles().View.RoutingState)
+		b.mutex.Unlock()
+		if !canRetry || time.Since(firstFailureTime) > stallTimeout || !wait.Sleep(call.ctx, callRetryDelay) {
+			return missing, err
 		}
 	}
 }
@@ -181,8 +208,12 @@ func (b *Backfiller) requestGroups(
 			request.Lean |= 1 << index
 		}
 	}
+	class, priority := rpc.ClassHandover, int64(copyPriority)
+	if call.isProbe { // The repairs that it may replace would otherwise take the whole downlink.
+		class, priority = rpc.ClassRepair, assignment.ControlPriority
+	}
 	reply, part, err := wire.Call[wire.GroupsReply](call.ctx, b.Client, member, wire.Request{
-		Method: wire.MethodGetGroups, Class: rpc.ClassHandover, Priority: copyPriority, Header: request,
+		Method: wire.MethodGetGroups, Class: class, Priority: priority, Header: request,
 		ReceivedBytes: &from.receivedBytes,
 	})
 	if err != nil {

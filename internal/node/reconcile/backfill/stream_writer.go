@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/store"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // A stream commits what it has written after commitSize bytes, maxPageBlobs pairs or commitInterval, and at its end.
@@ -97,6 +98,9 @@ func (w *streamWriter) removeFailedPairs(items []*copyItem) {
 		item.hasFailed = true
 		if errors.Is(item.err, errSourceFailed) || errors.Is(item.err, assignment.ErrInvalidData) {
 			item.pair.hasSlowSource = errors.Is(item.err, errSourceSlow) || errors.Is(item.err, errSourceSilent)
+			if errors.Is(item.err, errSourceSilent) || wire.IsNodeUnavailable(item.err) {
+				item.pair.stalledSource = w.sourceNode
+			}
 			passed = append(passed, item.pair)
 		} else {
 			item.pair.err, ended = item.err, append(ended, item.pair)
