@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
@@ -41,6 +42,10 @@ type acceptanceGranter struct {
 	*leaderState
 
 	acceptedAt time.Time
+	// votingPartitions have had a voting quorum in the epoch of checkedCommittee, since checkedAt.
+	votingPartitions [blob.MaxPartitionCount]bool
+	checkedCommittee *committee.Committee
+	checkedAt        time.Time
 }
 
 // grantAcceptances stores, in one commit, an acceptance for each sync reported in this epoch.
@@ -68,10 +73,16 @@ func (g *acceptanceGranter) areAcceptancesDue() bool {
 		awaited = awaited.Intersect(g.replication.fallbackPartitions)
 	}
 	interval := min(time.Duration(len(g.sessions))*acceptanceIntervalPerNode, maxAcceptanceInterval)
+	// Each report of a new owner causes a step. To count the votes of all partitions in each would hold the mutex continuously.
+	if g.checkedCommittee != g.current.committee || time.Since(g.checkedAt) >= tickInterval {
+		clear(g.votingPartitions[:])
+		g.checkedCommittee, g.checkedAt = g.current.committee, time.Now()
+	}
 	for partition := range awaited.All() {
-		if time.Since(g.acceptedAt) >= interval || !g.hasVotingQuorumLocked(partition) {
+		if time.Since(g.acceptedAt) >= interval || !g.votingPartitions[partition] && !g.hasVotingQuorumLocked(partition) {
 			return true
 		}
+		g.votingPartitions[partition] = true
 	}
 	return false
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -244,6 +245,25 @@ func BenchmarkScale(b *testing.B) {
 			c.measureEpoch(b, result.Epoch, startTime)
 		})
 	}
+	// In the scenario fleet, each machine with nodes polls the status until the epoch has started.
+	c.runPhase(b, "polled", func(b *testing.B, startTime time.Time) {
+		pollContext, stopPolls := context.WithCancel(ctx)
+		var polls sync.WaitGroup
+		for range len(genesis.Members) / 8 {
+			polls.Go(func() {
+				for ok := true; ok; ok = wait.Sleep(pollContext, time.Second) {
+					status, _ := c.controller.Load().GetStatus(pollContext)
+					_, _ = json.Marshal(status)
+				}
+			})
+		}
+		result, err := c.controller.Load().Rotate(b.Context(), RotateRequest{})
+		b.ReportMetric(time.Since(startTime).Seconds(), "s-answered")
+		stopPolls()
+		polls.Wait()
+		require.NoError(b, err)
+		c.measureEpoch(b, result.Epoch, startTime)
+	})
 	c.runPhase(b, "status", func(b *testing.B, _ time.Time) {
 		_, err := c.controller.Load().GetStatus(b.Context())
 		require.NoError(b, err)

@@ -43,8 +43,8 @@ func (c *Controller) GetStatus(ctx context.Context) (Status, error) {
 		return Status{}, fmt.Errorf("%w: it is waiting for %d nodes to connect, such as %v: start them or declare them lost",
 			ErrUnavailable, len(awaited), awaited[:min(len(awaited), maxAwaitedNameCount)])
 	}
-	status := t.status.buildStatus()
-	status.Warnings = append(status.Warnings, t.getSnapshot().describeUnlistedCaller(ctx)...)
+	status := t.status.builds.getResult(t.status.buildStatus)
+	status.Warnings = append(slices.Clip(status.Warnings), t.getSnapshot().describeUnlistedCaller(ctx)...)
 	if t.status.isOutageUnconfirmed(status) {
 		return Status{}, errReconnecting
 	}
@@ -56,6 +56,7 @@ type statusBuilder struct {
 	*leaderState
 
 	planner *epochPlanner
+	builds  *sharedBuild
 }
 
 // isOutageUnconfirmed reports whether status shows an outage while processes may still be looking for this leader,

@@ -64,7 +64,7 @@ func newTerm(ctx context.Context, config Config) (*term, error) {
 	t.heartbeats = &heartbeatHandler{leaderState: state, routing: t.routing}
 	t.guard = &changeGuard{leaderState: state, planner: t.planner, prober: t.prober}
 	t.changes = &changeQueue{leaderState: state, planner: t.planner, guard: t.guard}
-	t.status = &statusBuilder{leaderState: state, planner: t.planner}
+	t.status = &statusBuilder{leaderState: state, planner: t.planner, builds: newSharedBuild()}
 	return t, nil
 }
 
