@@ -189,8 +189,8 @@ A twentieth of the fleet checks the scripts first.
 `7991b41b` in `lean`, seed 52011, on 256 new VMs of 4 cores **as they came**: a mean steal time of 11%, and up to 63%. One run each, with profiles on: 15 s of steady load, then the launch, and the cut-off at 30 s.
 The limits are those of the first table. No answer was wrong. **Both runs are void, and fail the limit on errors.**
 
-The generators ran on the gateways' VMs after all. On the twentieth, four generators of their own served six gateways, and one gateway with 42% of steal time took the two generators that used it along: their retries filled their
-10,000 connections, which failed their reads at healthy gateways too. 120 generators of their own would need over 256 VMs, and this network then delays packets by seconds.
+The generators ran on the gateways' VMs after all. On the twentieth, four generators of 3 cores served six gateways. The two that used a gateway with 42% of steal time saturated their own VMs with retries, and failed their reads
+at healthy gateways too; which side gave way first was not isolated. 120 generators of their own would need over 256 VMs, and this network then delays packets by seconds.
 
 | | Limit | With fills | A build that never fills |
 |---|---|---|---|
