@@ -6,13 +6,12 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 )
 
 const (
-	floorInterval = 2 * time.Second
+	floorInterval = time.Second
 	// maxHandoverFloor is the share of each link that an overdue handover may take from reads.
-	maxHandoverFloor = bandwidth.OverdueFloor
+	maxHandoverFloor = 0.25
 )
 
 // getHandoverFloor rises from 0, halfway to the committee's deadline, to maxHandoverFloor at it.

@@ -1,6 +1,8 @@
 package bandwidth
 
 import (
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -9,15 +11,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// sharedCores models cores that reads keep busy for readShare of the time, and that background work would fill at
-// fullRate bytes/s. The core delay is that of a queue, with the weight of CoreMeter.
+// sharedCores models a source whose cores reads keep busy for readShare of the time, and that background work would fill
+// at fullRate bytes/s. Its receiver, which has the pacer, serves no read. The wait for a core is that of a queue.
 type sharedCores struct {
 	pacer     BackgroundPacer
+	source    CoreMeter
 	readShare float64
 	workRate  float64 // a moving average
+	idleTime  time.Duration
 }
 
 const fullRate = 200e6
+
+func newSharedCores(readShare float64) *sharedCores {
+	c := &sharedCores{readShare: readShare, idleTime: time.Hour}
+	c.source.ReadIdleTime = func() time.Duration { return c.idleTime }
+	return c
+}
 
 func (c *sharedCores) getBusyShare() float64 {
 	return min(c.readShare+c.workRate/fullRate, 1-minIdleShare)
@@ -28,12 +38,19 @@ func (c *sharedCores) runFor(duration time.Duration, callSize int) (rate, peakBu
 	const step, averagingTime = time.Millisecond, 200 * time.Millisecond
 	for range duration / step {
 		time.Sleep(step)
-		busyRatio := c.getBusyShare() / (1 - c.getBusyShare())
-		c.pacer.Meter.AddSample(time.Microsecond)
-		c.pacer.AddReport(time.Duration(busyRatio * busyRatio * float64(120*time.Microsecond)))
+		c.idleTime += time.Duration((1 - c.getBusyShare()) * float64(step))
+		// A read takes twice the CPU time of a write, so the meter overrates the work twofold.
+		for range int(c.readShare * fullRate / minQuantum / 2 * step.Seconds()) {
+			c.source.AddSample(time.Duration(c.getBusyShare() / (1 - c.getBusyShare()) * float64(360*time.Microsecond)))
+		}
+		pacingDelay := c.source.GetPacingDelay()
 		c.workRate *= 1 - step.Seconds()/averagingTime.Seconds()
 		if c.pacer.GetAdmissionDelay() == 0 && callSize > 0 {
 			c.pacer.AddWork(callSize, 0)
+			for range 1 + callSize/minQuantum {
+				c.source.AddBackgroundWrite(minQuantum)
+				c.pacer.AddReport(pacingDelay)
+			}
 			c.workRate += float64(callSize) / averagingTime.Seconds()
 			rate += float64(callSize) / duration.Seconds()
 		}
@@ -44,73 +61,111 @@ func (c *sharedCores) runFor(duration time.Duration, callSize int) (rate, peakBu
 
 func (c *sharedCores) requireShareOfIdleCores(t *testing.T) {
 	rate, _ := c.runFor(20*time.Second, 200_000)
-	require.InDelta(t, 0.55, rate/fullRate/(1-c.readShare), 0.2, "readShare is %v", c.readShare)
+	require.InDelta(t, 0.65, rate/fullRate/(1-c.readShare), 0.1, "readShare is %v", c.readShare)
 }
 
-func TestBackgroundWorkTakesAboutHalfOfTheIdleCores(t *testing.T) {
-	for _, readShare := range []float64{0.2, 0.5, 0.65, 0.8} {
+// Bug 6181: a standby node did not know the core delay of its sources' reads, and stayed at its minimum rate.
+func TestBackgroundWorkTakesMostOfTheIdleCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for _, readShare := range []float64{0.2, 0.5, 0.65, 0.75} {
 		synctest.Test(t, func(t *testing.T) {
-			cores := &sharedCores{readShare: readShare}
-			cores.runFor(3*baselineTime, 0)
+			cores := newSharedCores(readShare)
+			cores.runFor(10*time.Second, 0)
 			_, peakBusyShare := cores.runFor(10*time.Second, 200_000)
 			require.Less(t, peakBusyShare, 0.95, "the start must not saturate the cores")
 			cores.requireShareOfIdleCores(t)
+			cores.runFor(2*time.Minute, 200_000)
+			cores.requireShareOfIdleCores(t) // The baseline does not follow the work.
 		})
 	}
 }
 
 func TestBackgroundWorkYieldsToABurstAndResumesUnderALastingLoad(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		cores := &sharedCores{readShare: 0.4}
-		cores.runFor(3*baselineTime, 0)
+		cores := newSharedCores(0.4)
+		cores.runFor(10*time.Second, 0)
 		initialRate, _ := cores.runFor(20*time.Second, 200_000)
 		cores.readShare = 0.8
+		cores.runFor(2*utilizationInterval, 200_000) // One whole sample of the utilization includes the burst.
 		rate, _ := cores.runFor(time.Second, 200_000)
 		require.Less(t, rate, initialRate/4)
 		cores.runFor(30*time.Second, 200_000)
-		cores.requireShareOfIdleCores(t)
+		rate, _ = cores.runFor(20*time.Second, 200_000)
+		require.InDelta(t, 0.55, rate/fullRate/(1-cores.readShare), 0.2)
 	})
 }
 
-func TestBackgroundWorkKeepsItsMinimumRateUntilItIsOverdue(t *testing.T) {
+// Bug 6181: each high sample lowered the rate to the used one times the headroom, from where it rose slowly.
+func TestShortBurstsDoNotHoldTheRateAtItsMinimum(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		cores := &sharedCores{readShare: 1}
-		rate, _ := cores.runFor(baselineTime, 20_000)
-		require.InEpsilon(t, MinBackgroundRate, rate, 0.1)
+		cores, random, meanRate := newSharedCores(0.7), rand.New(rand.NewPCG(6181, 0)), 0.0
+		for index := range 300 {
+			cores.readShare = 0.5 + 0.45*random.Float64()
+			if index < 50 {
+				cores.runFor(utilizationInterval, 0)
+			} else if rate, _ := cores.runFor(utilizationInterval, 200_000); index >= 100 {
+				meanRate += rate / 200
+			}
+		}
+		require.Greater(t, meanRate/fullRate/(1-0.725), 0.35)
+	})
+}
+
+func TestBackgroundWorkKeepsItsMinimumAndRequiredRates(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	synctest.Test(t, func(t *testing.T) {
+		cores := newSharedCores(1)
+		cores.runFor(time.Second, 20_000)
+		rate, _ := cores.runFor(maxYieldTime-time.Second, 20_000)
+		require.InEpsilon(t, MinBackgroundRate, rate, 0.15)
 		require.InDelta(t, MinBackgroundRate, cores.pacer.GetLimit(), 1)
 
 		// Bug 5901: the minimum never rose.
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-		cores.runFor(5*floorDoublingTime, 200_000)
+		cores.runFor(6*floorDoublingTime, 200_000)
 		rate, _ = cores.runFor(time.Minute, 200_000)
-		require.InEpsilon(t, 4*maxFloorPerThread, rate, 0.1)
+		require.InEpsilon(t, 4*baseRatePerThread, rate, 0.1)
 
 		// Bug 6181: the shares of the nodes without work were unused.
 		for _, test := range []struct{ workerShare, expectedRatio float64 }{{0.5, 2}, {0, 4}, {0.1, 4}, {1, 1}} {
 			cores.pacer.SetWorkerShare(test.workerShare)
-			cores.runFor(floorDoublingTime, 200_000)
+			cores.runFor(2*floorDoublingTime, 200_000)
 			rate, _ = cores.runFor(5*time.Second, 200_000)
-			require.InEpsilon(t, test.expectedRatio*4*maxFloorPerThread, rate, 0.1, "%+v", test)
+			require.InEpsilon(t, test.expectedRatio*4*baseRatePerThread, rate, 0.1, "%+v", test)
 		}
 
-		cores.pacer.SetHandoverFloor(OverdueFloor)
+		cores.pacer.SetRequiredRate(30e6)
+		rate, _ = cores.runFor(time.Second, 200_000)
+		require.InEpsilon(t, 30e6, rate, 0.02)
+
+		cores.pacer.SetRequiredRate(math.Inf(1))
 		rate, _ = cores.runFor(time.Second, 200_000)
 		require.InEpsilon(t, fullRate, rate, 0.01)
 		require.Zero(t, cores.pacer.GetAdmissionDelay())
 	})
 }
 
-// Bug 5740: a node that had served no read took maxTargetDelay as its baseline.
+func TestOptionalWorkWaitsForPendingPairs(t *testing.T) {
+	var pacer BackgroundPacer
+	pacer.SetPendingPairs(true)
+	require.Positive(t, pacer.GetOptionalAdmissionDelay())
+	require.Zero(t, pacer.GetAdmissionDelay())
+	pacer.SetPendingPairs(false)
+	require.Zero(t, pacer.GetOptionalAdmissionDelay())
+}
+
+// Bug 5740: a node that had served no read took the highest target.
 func TestStandbyNodeYieldsTheBusyCoresOfItsSources(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var pacer BackgroundPacer
-		for range 3 * baselineTime / time.Second {
+		for range 30 {
 			time.Sleep(time.Second)
 			pacer.MeasureBaseline()
 		}
 		for range 200 {
 			time.Sleep(10 * time.Millisecond)
-			pacer.AddReport(maxTargetDelay / 2)
+			pacer.AddReport(5 * targetCoreDelay)
 			if pacer.GetAdmissionDelay() == 0 {
 				pacer.AddWork(200_000, 1)
 			}
@@ -126,14 +181,14 @@ func TestLinkLimitedWorkYieldsAtOnce(t *testing.T) {
 		var pacer BackgroundPacer
 		for range int(20 * linkRate / callSize) {
 			time.Sleep(getTransferTime(callSize, linkRate))
-			if pacer.AddReport(minTargetDelay / 4); pacer.GetAdmissionDelay() == 0 {
+			if pacer.AddReport(targetCoreDelay / 4); pacer.GetAdmissionDelay() == 0 {
 				pacer.AddWork(callSize, 0)
 			}
 		}
 		pacer.AddWork(linkRate, 0)
 		require.Greater(t, pacer.GetLimit(), 2*linkRate)
 		for range 50 {
-			pacer.AddReport(3 * minTargetDelay)
+			pacer.AddReport(3 * targetCoreDelay)
 		}
 		require.Positive(t, pacer.GetAdmissionDelay())
 		require.Less(t, pacer.GetLimit(), linkRate/4)

@@ -113,6 +113,7 @@ func (c *connection) run(conn Conn) error {
 func (c *connection) readFrames(reader *frameReader) error {
 	err := reader.readPreface()
 	var f frame
+	var previousOffset int64 // of the latest frameProgress
 	for err == nil {
 		if f, err = reader.readFrame(); err != nil {
 			break
@@ -130,7 +131,9 @@ func (c *connection) readFrames(reader *frameReader) error {
 			})
 			if f.class >= ClassRepair {
 				c.endpoint.pacer.AddReport(f.coreDelay)
+				c.endpoint.pacer.Meter.AddBackgroundWrite(int(min(max(f.offset-previousOffset, 0), bandwidth.MaxWriteSize)))
 			}
+			previousOffset = f.offset
 		case frameCredit:
 			c.mutex.Lock()
 			if f.offset > c.creditOffset {

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,7 +67,7 @@ func TestHandoverAndRepairYieldBusyCoresOfEitherEnd(t *testing.T) {
 func TestOverdueHandoverYieldsNoCores(t *testing.T) {
 	runBusyStar(t, func(t *testing.T, s *star) {
 		var receivedSize atomic.Int64
-		s.nodes[1].SetHandoverFloor(0.25)
+		s.nodes[1].GetBackgroundPacer().SetRequiredRate(math.Inf(1))
 		s.startPacedTransfer(1, 0, rpc.ClassHandover, &receivedSize)
 		_, rate := s.measureReads(2, &receivedSize)
 		require.Greater(t, rate, 0.8*linkRate)

@@ -110,15 +110,14 @@ func (e *Endpoint) ResetCreditRate() { e.downlink.ResetRate() }
 func (e *Endpoint) SetHandoverFloor(share float64) {
 	e.uplink.SetHandoverFloor(share)
 	e.downlink.SetHandoverFloor(share)
-	e.pacer.SetHandoverFloor(share)
 }
 
 // GetBackgroundPacer returns the pacer of all work that yields cores to reads.
 func (e *Endpoint) GetBackgroundPacer() *bandwidth.BackgroundPacer { return &e.pacer }
 
-// WaitForCores returns once the BackgroundPacer admits one call or batch of size bytes. The error is that of ctx.
+// WaitForCores returns once the BackgroundPacer admits one optional call or batch of size bytes. The error is that of ctx.
 func (e *Endpoint) WaitForCores(ctx context.Context, size int) error {
-	for delay := e.pacer.GetAdmissionDelay(); delay > 0; delay = e.pacer.GetAdmissionDelay() {
+	for delay := e.pacer.GetOptionalAdmissionDelay(); delay > 0; delay = e.pacer.GetOptionalAdmissionDelay() {
 		if !wait.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
@@ -127,12 +126,14 @@ func (e *Endpoint) WaitForCores(ctx context.Context, size int) error {
 	return ctx.Err()
 }
 
-// getCoreDelay returns 0 for the classes that do not yield cores, which saves the measurement.
-func (e *Endpoint) getCoreDelay(class Class) time.Duration {
+// recordWrite returns the pacing delay to report with a write of size bytes. It is 0 for the classes that do not yield
+// cores, which saves the measurement.
+func (e *Endpoint) recordWrite(class Class, size int) time.Duration {
 	if class < ClassRepair {
 		return 0
 	}
-	return e.pacer.Meter.GetDelay()
+	e.pacer.Meter.AddBackgroundWrite(size)
+	return e.pacer.Meter.GetPacingDelay()
 }
 
 // startGoroutine runs task as one that Close waits for. It returns false if the endpoint is closed.

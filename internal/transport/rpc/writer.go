@@ -193,7 +193,7 @@ func (c *connection) buildBatch(size int, localDelay time.Duration) []byte {
 	if hasProgress {
 		progress.sentAt, progress.offset = time.Since(c.endpoint.creationTime), c.sentOffset
 		progress.queuedSize = min(c.queuedSize, math.MaxInt32)
-		progress.coreDelay = c.endpoint.getCoreDelay(progress.class)
+		progress.coreDelay = c.endpoint.recordWrite(progress.class, len(batch)-messagesStart)
 		progress.appendTo(batch[:messagesStart])
 		c.announcedOffset, c.announcedClass = c.sentOffset+int64(progress.queuedSize), progress.class
 	}

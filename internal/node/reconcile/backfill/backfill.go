@@ -63,6 +63,8 @@ type Backfiller struct {
 	repairEpoch uint64
 	// pacedRoles, unless nil, is the roles from which Pacer has its worker share.
 	pacedRoles *assignment.Roles
+	// requiredRateAt is when updateRequiredRate last examined the pairs.
+	requiredRateAt time.Time
 	// forecastAt is when findLateSources last examined the sources.
 	forecastAt time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
@@ -147,6 +149,7 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 		b.queue.risk.setView(current.View, current.GetAge())
 	}
 	b.updateWorkerShare(current)
+	b.updateRequiredRate(current, now)
 	admissionDelay := b.startRepairBatches(ctx, current.GetEpoch())
 	for _, from := range b.queue.sources {
 		for _, started := range b.queue.takeStreams(from) {
@@ -154,6 +157,7 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 			b.resumeScans()
 		}
 	}
+	b.Pacer.SetPendingPairs(b.queue.hasPendingPairs())
 	if len(b.queue.pairs) == 0 {
 		b.queue.usualRate = 0
 		return time.Hour
