@@ -124,10 +124,16 @@ func (r *Repairer) claimPairs(ctx context.Context, pair *Pair) error {
 	return nil
 }
 
-// getOtherOwners returns, by shard, the healthy owners of the other slots of target's partition.
+// getOtherOwners returns, by shard, the healthy owners of the other slots of target's partition that may lack its blob.
+// While the routing state lists target as incomplete, those are the other incomplete slots. Each new owner attempts
+// each blob, so queries to all shards would cost more CPU time than the decodes.
 func (r *Repairer) getOtherOwners(target assignment.Slot) map[int]committee.Member {
 	view, owners := r.GetRoles().View, map[int]committee.Member{}
+	isTargetComplete := view.RoutingState.IsSlotComplete(target.Partition, target.Shard)
 	for shard := range r.Params.ShardCount {
+		if !isTargetComplete && view.RoutingState.IsSlotComplete(target.Partition, shard) {
+			continue
+		}
 		owner, _ := view.Committee.GetMember(view.Committee.GetSlot(target.Partition, shard).Owner)
 		if shard != target.Shard && !owner.Lost && !view.RoutingState.IsDown(owner.ID) && !view.RoutingState.IsQuarantined(owner.ID) &&
 			r.Peers.GetPenaltyLevel(owner.ID) < assignment.MaxPenaltyLevel {
