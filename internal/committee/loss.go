@@ -18,6 +18,8 @@ type LossState struct {
 	LossEpoch uint64 `cbor:"114,keyasint,omitempty"`
 	// EpochSkips is in epoch order.
 	EpochSkips []EpochSkip `cbor:"115,keyasint,omitempty"`
+	// Losses has the latest values of LossEpoch.
+	Losses blob.Losses `cbor:"116,keyasint,omitempty"`
 }
 
 // EpochSkip describes a restore or a new start. The cluster continued in Epoch and Era, without knowing the epochs and

@@ -118,6 +118,7 @@ func (s *snapshot) getNextEraState(draft committee.Draft) (state committee.EraSt
 	}
 	if s.isEpochSkipDue() || s.Changes.HasLoss {
 		state.LossEpoch = draft.Epoch
+		state.Losses = state.Losses.WithLoss(blob.Loss{Epoch: draft.Epoch, Era: max(era, state.Era)})
 	}
 	state.FirstTrackedEpoch = cmp.Or(state.FirstTrackedEpoch, draft.Epoch)
 	return state.AdvanceEra(era, draft.Epoch, draft.StartTime)

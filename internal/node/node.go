@@ -165,6 +165,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 		ControllerCounter: n.storeState.getControllerCounter(),
 		OnRecordMerged:    s.observeRecord,
 		GetEra:            func() blob.Era { return config.Agent.GetCommittee().Era },
+		GetLosses:         func() blob.Losses { return config.Agent.GetCommittee().Losses },
 		OnPairLost:        s.handlePairLoss,
 		GetSlotCount:      func() int { return config.Agent.GetView().Committee.GetSlotCount(config.ID) },
 		MaxOpenSegments:   config.MaxOpenSegments,

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/cluster/importer"
 	"github.com/vanterra/gimbal/internal/control"
@@ -237,7 +236,6 @@ func TestImportedDeletionEndsALaterLease(t *testing.T) {
 
 // The reference has used up the ranks of its era, so its tombstone is above the base that follows the loss.
 func TestReturningDiskOverridesNoLaterWriteOfAReferenceThatIsAheadOfItsEra(t *testing.T) {
-	knownbug.ExpectFailure(t, 7112)
 	runScript(t, func(t *testing.T, s script) {
 		b := s.newBlob(100)
 		for range blob.RanksPerEra/3 + 1 {
@@ -252,6 +250,30 @@ func TestReturningDiskOverridesNoLaterWriteOfAReferenceThatIsAheadOfItsEra(t *te
 		s.forgetHistory(b)
 		s.swapDisks(map[rune]*vfs.MemFS{'A': realDisk})
 		s.advanceTime(time.Minute)
+		s.requireUncheckedStatus(b, http.StatusOK)
+	})
+}
+
+// Two indexes survive the declaration with a record that is ahead of its era. A renewal in its generation would have an epoch
+// from before the loss, so a concurrent write could invalidate it.
+func TestNoWriteContinuesAGenerationFromBeforeALoss(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(100)
+		for range blob.RanksPerEra/3 + 1 {
+			s.requireSuccess(b, newOperation(history.Put, admin), newOperation(history.Delete, admin))
+			s.forgetHistory(b)
+		}
+		s.requireSuccess(b, newUpload("", time.Hour))
+		s.advanceTime(time.Minute)
+		earlier := s.getRecords('C', b)[0]
+		s.swapDisks(newEmptyDisks("AB"))
+		s.applyChange(control.Change{DeclareLost: getNodeIDs("AB")})
+		s.requireSettled()
+		s.requireSuccess(b, newUpload("", 2*time.Hour))
+		s.advanceTime(time.Minute)
+		renewed := s.getRecords('C', b)[0]
+		require.Greater(t, renewed.GetRank(), earlier.GetRank())
+		require.Greater(t, renewed.Epoch, earlier.Epoch)
 		s.requireUncheckedStatus(b, http.StatusOK)
 	})
 }

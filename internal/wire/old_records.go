@@ -22,7 +22,7 @@ func (t *Tally) isObsolete(record *blob.Record) bool {
 
 func (t *Tally) addOldRecord(record *blob.Record) {
 	if !t.isObsolete(record) {
-		t.old.record, t.old.liveRecord = selectHighestRecords(t.old.record, t.old.liveRecord, record)
+		t.old.record, t.old.liveRecord = t.selectHighestRecords(t.old.record, t.old.liveRecord, record)
 		t.addHolders(committee.ShardSet{})
 	}
 }

@@ -186,13 +186,23 @@ func (t *Tally) AddRecord(record *blob.Record) bool {
 // raiseRecords counts a verified record, which may be nil.
 func (t *Tally) raiseRecords(record *blob.Record) {
 	if record != nil {
-		t.Record, t.LiveRecord = selectHighestRecords(t.Record, t.LiveRecord, record)
+		t.Record, t.LiveRecord = t.selectHighestRecords(t.Record, t.LiveRecord, record)
 		t.MinRank, t.TrustedMinRank = max(t.MinRank, record.GetRank()), max(t.TrustedMinRank, record.GetRank())
 	}
 }
 
 // selectHighestRecords returns highest and highestLive, either of which may be nil, after added has joined them.
-func selectHighestRecords(highest, highestLive, added *blob.Record) (_, _ *blob.Record) {
+func (t *Tally) selectHighestRecords(highest, highestLive, added *blob.Record) (_, _ *blob.Record) {
+	losses := t.Committee.Losses
+	if highest != nil && losses.Invalidates(highest, added) {
+		return highest, highestLive
+	}
+	if highest != nil && losses.Invalidates(added, highest) {
+		highest = nil
+	}
+	if highestLive != nil && losses.Invalidates(added, highestLive) {
+		highestLive = nil
+	}
 	// A tombstone of blob.AllReferences replaces the reference's own at the same rank, as it does in an index.
 	if highest == nil || added.Obsoletes(*highest) || added.Supersedes(*highest) && !highest.Obsoletes(*added) {
 		highest = added

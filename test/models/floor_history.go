@@ -8,7 +8,7 @@ const (
 	RestoreKeepsEra      Variant = "a restore starts no era"
 	OnlyCurrentEraCounts Variant = "a node refuses only an era below its own"
 	OnlyLatestSkipCounts Variant = "the committee keeps one skip"
-	// RankLeavesItsEra is the code's behaviour for a reference that uses up the ranks of its era (bug 7112).
+	// RankLeavesItsEra lacks blob.Losses.Invalidates, for a reference that uses up the ranks of its era (bug 7112).
 	RankLeavesItsEra Variant = "a rank continues in the next era"
 )
 

@@ -27,6 +27,8 @@ type plan struct {
 	nodeClock wire.ClockReading
 	// highest is the reference's highest record, or nil. current is the same if it has the plan's generation, or nil.
 	highest, current *blob.Record
+	// lossEpoch is that of the lookup's committee. The generation ends with it.
+	lossEpoch uint64
 	// lock, if set, is acquired before the record is signed.
 	lock *wire.CommitLock
 	// checkAccess, confirmCaller and onSigned are those of Target, or nil.
@@ -79,6 +81,9 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 	}
 	if highest != nil && !tally.HasOwnRecord() {
 		minRank = max(minRank, highest.GetRank()+1) // The tombstone of all references replaces its own rank too.
+	}
+	if p.lossEpoch = tally.Committee.LossEpoch; !reference.IsLegacy() && tally.Committee.PrecedesLoss(highest) {
+		minRank = max(minRank, highest.GetRank()+1) // See blob.Losses.Invalidates.
 	}
 	p.record.ID, p.record.Reference, p.record.Epoch = id, reference, 0
 	rank := chooseRank(tally, minRank, p.kind)

@@ -88,11 +88,11 @@ func (b *backoff) increaseDelay() {
 
 // supersededError ends a write for which a node holds or has reserved a later generation.
 type supersededError struct {
-	// rank is 0 if plan.precondition may have ended instead, or an era has begun above the plan's rank.
+	// rank is 0 if plan.precondition may have ended instead, an era has begun above the plan's rank, or a loss was declared.
 	rank blob.Rank
 	// record is what the node calls the newest of the reference, unverified, or nil.
 	record *blob.Record
-	// storedShards is set only after the start of an era; see plan.storedShards.
+	// storedShards is set only after the start of an era or a loss; see plan.storedShards.
 	storedShards map[committee.NodeID]committee.ShardSet
 }
 
@@ -215,7 +215,8 @@ func (w *write) advanceState() {
 	}
 	// Pairs have no rank, so a transfer that outlasts its era goes on until the record would be signed.
 	isTransferring := w.content != nil && w.signed == nil && w.countShards(getStoredShards) < w.committee.Params.GetQuorum()
-	if w.certificate == nil && !isTransferring && w.record.GetRank() < w.committee.Era.GetBase() {
+	isOutdated := w.record.GetRank() < w.committee.Era.GetBase() || w.lossEpoch < w.committee.LossEpoch
+	if w.certificate == nil && !isTransferring && isOutdated {
 		w.cancel(&supersededError{storedShards: w.listStoredShards()})
 		return
 	}

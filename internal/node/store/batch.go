@@ -138,7 +138,7 @@ func (x *RecordIndex) visitRun(run []blob.ID, entries []Entry, visit func(int, *
 	state.updateMutex.Lock()
 	defer state.updateMutex.Unlock()
 	err := x.readRun(run, entries)
-	records := recordSet{index: x.index}
+	records := x.newRecordSet(Entry{})
 	for index := 0; index < len(run) && err == nil; index++ {
 		if records.changes = nil; index == 0 || run[index] != run[index-1] {
 			records.entry = entries[index]

@@ -23,8 +23,9 @@ type RecordIndex struct {
 	params         blob.Params
 	index          *index
 	extents        extentTracker
-	onRecordMerged func(blob.Record) // may be nil
-	getEra         func() blob.Era   // may be nil
+	onRecordMerged func(blob.Record)  // may be nil
+	getEra         func() blob.Era    // may be nil
+	getLosses      func() blob.Losses // may be nil
 
 	failure context.Context // its cause is the error that ended the use of the store
 	fail    context.CancelCauseFunc
@@ -52,6 +53,15 @@ func newRecordIndex(params blob.Params, extents extentTracker, onRecordMerged fu
 		x.locations[partition].partitionCount = uint64(params.PartitionCount)
 	}
 	return x
+}
+
+// newRecordSet returns a set that can merge records.
+func (x *RecordIndex) newRecordSet(entry Entry) recordSet {
+	records := recordSet{index: x.index, entry: entry}
+	if x.getLosses != nil {
+		records.losses = x.getLosses()
+	}
+	return records
 }
 
 // getFailure returns the error that ended the use of the store, if any.

@@ -28,6 +28,7 @@ type recordSet struct {
 	index   *index
 	entry   Entry
 	changes rowChanges
+	losses  blob.Losses
 }
 
 func getRecordRowKey(key blob.RecordKey) string { return recordRows + string(key[:]) }
@@ -230,8 +231,12 @@ func (r *recordSet) isNewRecord(record *blob.Record) (bool, error) {
 		_, keys[3] = blob.AllReferences.GetSettlementKeys()
 	}
 	related, err := r.getRecords(keys[:]...)
+	if key == allReferencesKey && err == nil && len(r.losses) > 0 && record.Epoch < r.losses[len(r.losses)-1].Epoch {
+		related, err = r.listRecords(nil, math.MaxInt) // A later record of any reference may invalidate it.
+	}
 	return !slices.ContainsFunc(related, func(stored blob.Record) bool {
-		return stored.Obsoletes(*record) || stored.GetKey() == key && !record.Supersedes(stored)
+		isIncluded := stored.Obsoletes(*record) || stored.GetKey() == key && !record.Supersedes(stored)
+		return isIncluded && !r.losses.Invalidates(record, &stored) || r.losses.Invalidates(&stored, record)
 	}), err
 }
 
@@ -243,11 +248,13 @@ func (r *recordSet) listReplacedRecords(record *blob.Record) (related []blob.Rec
 		related, err = r.listRecords(nil, math.MaxInt)
 	case isSettlement:
 		related, err = r.listIntentRecords(record.Reference)
+	case len(r.losses) > 0:
+		related, err = r.getRecords(key, key.GetReservationKey(), allReferencesKey)
 	default:
 		related, err = r.getRecords(key, key.GetReservationKey())
 	}
 	return slices.DeleteFunc(related, func(stored blob.Record) bool {
-		return stored.GetKey() != key && !record.Obsoletes(stored)
+		return stored.GetKey() != key && !record.Obsoletes(stored) && !r.losses.Invalidates(record, &stored)
 	}), err
 }
 
@@ -275,5 +282,8 @@ func (r *recordSet) mergeRecord(record *blob.Record) (isChanged bool, err error)
 		}
 	}
 	r.insertRecord(record)
-	return true, nil
+	if slices.ContainsFunc(replaced, func(stored blob.Record) bool { return r.losses.Invalidates(record, &stored) }) {
+		err = r.recomputeHighestRecord()
+	}
+	return true, err
 }

@@ -71,7 +71,7 @@ func (l loader) loadState() (err error) {
 		return err
 	}
 	records := newRecordIndex(l.config.Params, l.segments, l.config.OnRecordMerged)
-	records.getEra = l.config.GetEra
+	records.getEra, records.getLosses = l.config.GetEra, l.config.GetLosses
 	l.RecordIndex = records
 	l.counterSet = &counterSet{config: &l.config, records: records, directory: l.storeDirectory, semaphore: make(chan struct{}, 1)}
 	var reportOnce sync.Once

@@ -26,7 +26,7 @@ func (x *RecordIndex) readRecords(id blob.ID, read func(*recordSet) error) error
 	if err != nil {
 		return err
 	}
-	return read(&recordSet{index: x.index, entry: entry})
+	return read(new(x.newRecordSet(entry)))
 }
 
 // IsNewRecord reports whether MergeRecords would keep record.

@@ -56,6 +56,8 @@ type Config struct {
 	OnRecordMerged func(blob.Record)
 	// GetEra, if set, returns the era of the node's committee. It must not block.
 	GetEra func() blob.Era
+	// GetLosses is the same for its losses, which order the merges.
+	GetLosses func() blob.Losses
 	// OnPairLost is called when a damaged pair is dropped after Open, on the goroutine that read it
 	// and with no lock of the store held.
 	OnPairLost func(id blob.ID, shard int)
