@@ -17,13 +17,19 @@ const maxScannedRecordCount = 1024
 // listRemovals sets Removals and UnlistedDigest, or else RecentDigests, of vote, which calls the blob of entry absent to the audience of request.
 func (s *service) listRemovals(entry store.Entry, request *wire.LookupRequest, now time.Time, vote *wire.Vote) (err error) {
 	current, audience, isComplete := s.config.Agent.GetCommittee(), request.GetAudience(), false
+	undecided := s.store.GetUndecidedRecords(entry.ID)
 	if entry.GetRecordCount() <= maxScannedRecordCount {
 		isComplete, err = s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
+			successor := findUndecidedSuccessor(undecided, record)
+			hasSuccessor := wire.IsRemoval(current, successor) && !audience.CanRead(&record)
+			if hasSuccessor {
+				addUnlistedRemoval(vote, successor)
+			}
 			switch {
 			case !wire.IsRemoval(current, &record) || record.IsLive(now) && audience.CanRead(&record):
 			case current.IsWriterKeyActive(record.WriterKey):
 				vote.Removals = append(vote.Removals, record)
-			default:
+			case !hasSuccessor:
 				addUnlistedRemoval(vote, &record)
 			}
 			return len(vote.Removals) <= wire.MaxRemovalCount
@@ -41,6 +47,19 @@ func (s *service) listRemovals(entry store.Entry, request *wire.LookupRequest, n
 		vote.Removals = nil
 	}
 	return err
+}
+
+// findUndecidedSuccessor returns the tombstone among undecided that has the next rank after record, if that is private, or nil.
+// No public record can lie between the two. So to other readers they are one removal, whether or not the tombstone is refuted.
+func findUndecidedSuccessor(undecided []store.UndecidedRecord, record blob.Record) *blob.Record {
+	index := slices.IndexFunc(undecided, func(other store.UndecidedRecord) bool {
+		return record.IsPrivate() && record.Purpose == blob.PurposeNone &&
+			other.Record.GetKey() == record.GetKey() && other.Record.GetRank() == record.GetRank()+1
+	})
+	if index < 0 {
+		return nil
+	}
+	return &undecided[index].Record
 }
 
 func addUnlistedRemoval(vote *wire.Vote, record *blob.Record) {
