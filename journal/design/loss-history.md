@@ -15,12 +15,13 @@ The committee has a `LossState`, so every process sees the same losses. A progra
 | A checkpoint or a store counter from before the latest skip is ignored, the leader's own too. | `control/state_editor.go` |
 | A node whose committee precedes a skip and has reached its era refuses all later committees, and closes its store. Owners merge no offer from before a skip. | `committee/loss.go`, `node/lost_history.go` |
 | No lack of a record from before the loss epoch, or of its pairs, is evidence. It is archived before its removal, never abandoned, and never `deleted` to an import because another reference is. | `MayHaveLost`, `PrecedesLoss` |
+| A record from after a loss replaces a higher one from before it. No write continues a generation across a loss. | `blob/losses.go` |
 | The epochs before `FirstTrackedEpoch` may have had a loss. A leader of d74b435e drops the state, so the next one starts an epoch that sets it again, and lists a skip that `MinEpoch` shows. | `control/era.go` |
 
 Every record that may return therefore ranks below the base of the later writes, or reaches the cluster only through an import, which compares epochs.
 
 The era of a loss cannot wait for every holder's marker, since they may need the declaration to sync. Seven of them in a row, as from a loop over dead nodes, would put every intact marker below the floor, which
-nothing repairs. So at most five start until the holders are next seen synced. Further losses only raise the loss epoch. That leaves bug 7100 open for a partition that takes writes and is then lost again, all while another has not synced for five losses.
+nothing repairs. So at most five start until the holders are next seen synced. Further losses only raise the loss epoch. The [order of the merges](../bugs/bug-7112-record-ahead-of-its-era.md) protects the writes after those.
 
 ## Options
 
@@ -43,7 +44,7 @@ nothing repairs. So at most five start until the holders are next seen synced. F
 | A restore starts no era | 6 |
 | A node refuses only an era below its own, as in d74b435e | 7 |
 | The committee keeps one skip | 8 |
-| A rank continues in the next era, **as in the code** ([bug 7112](../bugs/bug-7112-record-ahead-of-its-era.md)) | 10 |
+| A rank continues in the next era, and merges ignore the losses ([bug 7112](../bugs/bug-7112-record-ahead-of-its-era.md)) | 10 |
 
 `floor_loss.go` now takes the loss epoch from the committee, and passes in 357,638 states with 3 eras and 2,379,206 with 4. The controllers' state is in no model.
 
