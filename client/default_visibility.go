@@ -7,8 +7,13 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/site"
 )
+
+// repairReference is the name of the reference of repairFile.
+const repairReference = "gimbal-repair"
 
 // ErrVisibilityRequired means that a call needs WithVisibility, since the default could publish private work. It also matches ErrVisibilityConflict.
 var ErrVisibilityRequired error = visibilityRequiredError{}
@@ -41,7 +46,11 @@ func (c *Client) checkDefaultVisibility(ctx context.Context, files []File, paral
 		// A stream can be read only once. The upload of an unreadable file reports its error.
 		if isNew && file.isRegular() && file.computeContentID(ctx) == nil {
 			var err error
-			if isPrivate, isNew, err = c.classifyFile(ctx, file, reference); err != nil {
+			isPrivate, isNew, err = c.classifyFile(ctx, file, reference)
+			if errors.Is(err, ErrUnavailable) && c.repairFile(ctx, file) == nil {
+				isPrivate, isNew, err = c.classifyFile(ctx, file, reference)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -62,6 +71,16 @@ func (c *Client) checkDefaultVisibility(ctx context.Context, files []File, paral
 		}
 	}
 	return files, err
+}
+
+// repairFile uploads file, so that the references of a lost blob answer again. Its own is private, and has expired when it returns.
+func (c *Client) repairFile(ctx context.Context, file *File) error {
+	options := []Option{WithVisibility(Private), WithReference(repairReference), WithTTL(blob.MinTTL)}
+	if _, err := c.putListedFile(ctx, file.Path, file.listedInfo, options); err != nil {
+		return err
+	}
+	wait.Sleep(ctx, 2*blob.MinTTL)
+	return ctx.Err()
 }
 
 // classifyFile reports whether the caller holds the content of file privately, and whether it lacks the named reference to it.
