@@ -17,7 +17,7 @@ import (
 )
 
 type keyCommand struct {
-	Create createKeyCommand `cmd:"" help:"Create an access key for the owner of a token with --allow-delete, and print it as JSON. It creates a missing catalog."`
+	Create createKeyCommand `cmd:"" help:"Create an access key for the owner of a token with --allow-delete, and print it as JSON. It creates a missing catalog that --dir or --catalog names."`
 	List   listKeysCommand  `cmd:"" help:"List the access keys."`
 	Delete deleteKeyCommand `cmd:"" help:"Delete an access key. Its owner's buckets stay."`
 }

@@ -19,8 +19,10 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
+const defaultDirectory = "gimbal-data/s3"
+
 type globals struct {
-	Directory string `name:"dir" default:"gimbal-data/s3" placeholder:"DIR" help:"Directory of the SQLite catalog and of uploads in progress (default: ${default})."`
+	Directory string `name:"dir" placeholder:"DIR" help:"Directory of the SQLite catalog and of uploads in progress (default: gimbal-data/s3)."`
 	Catalog   string `placeholder:"FILE|URL" help:"SQLite file, or postgres:// URL (default: DIR/catalog.db)."`
 }
 
@@ -64,8 +66,10 @@ func (f gatewayFlags) getClientConfig() (config client.Config, err error) {
 	return config, err
 }
 
+func (g *globals) getDirectory() string { return cmp.Or(g.Directory, defaultDirectory) }
+
 func (g *globals) getLocation() string {
-	return cmp.Or(g.Catalog, filepath.Join(g.Directory, "catalog.db"))
+	return cmp.Or(g.Catalog, filepath.Join(g.getDirectory(), "catalog.db"))
 }
 
 var errUnmigratedCatalog = errors.New("this release has not served the catalog yet, and migrates it only in serve, once a gateway has accepted its token")
@@ -98,7 +102,7 @@ func (g *globals) checkMigrated(ctx context.Context) error {
 	return errUnmigratedCatalog
 }
 
-// openKeys is catalog.OpenKeys. It creates a missing catalog only if mayCreate is set.
+// openKeys is catalog.OpenKeys. It creates a missing catalog only if mayCreate is set and the caller has named it.
 func (g *globals) openKeys(ctx context.Context, mayCreate bool) (*catalog.Catalog, error) {
 	location := g.getLocation()
 	switch err := catalog.CheckExists(ctx, location); {
@@ -107,6 +111,8 @@ func (g *globals) openKeys(ctx context.Context, mayCreate bool) (*catalog.Catalo
 		return nil, fmt.Errorf("open the catalog: %w", err)
 	case !mayCreate:
 		return nil, fmt.Errorf("%w: check --dir and --catalog, or create one with \"gimbal-s3 key create\"", err)
+	case g.Directory == "" && g.Catalog == "": // The default depends on the working directory, where a second catalog would go unnoticed.
+		return nil, fmt.Errorf("%w: pass the --dir or --catalog of gimbal-s3 serve, also to create one", err)
 	default:
 		if err := g.createCatalog(ctx); err != nil {
 			return nil, err
@@ -118,7 +124,7 @@ func (g *globals) openKeys(ctx context.Context, mayCreate bool) (*catalog.Catalo
 // createCatalog gives the new catalog its ID and its first checkpoint at once, so that every copy has the same ones.
 func (g *globals) createCatalog(ctx context.Context) error {
 	if g.Catalog == "" {
-		if err := os.MkdirAll(g.Directory, 0o700); err != nil {
+		if err := os.MkdirAll(g.getDirectory(), 0o700); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ type comparisonFlags struct {
 func (f comparisonFlags) getComparisonConfig(g *globals, source *catalog.Catalog, service *client.Client) (_ restore.Config, err error) {
 	directory := filepath.Dir(g.getLocation())
 	if catalog.IsURL(g.getLocation()) {
-		directory, err = g.Directory, os.MkdirAll(g.Directory, 0o700)
+		directory, err = g.getDirectory(), os.MkdirAll(g.getDirectory(), 0o700)
 	}
 	return restore.Config{
 		Catalog: source, Service: service, Cluster: refsync.NewCluster(service), Directory: directory, IsDryRun: f.IsDryRun, Report: os.Stdout,

@@ -80,7 +80,7 @@ func (c *serveCommand) Run(ctx context.Context, g *globals) (err error) {
 	signal.Ignore(syscall.SIGHUP)
 	var isReady atomic.Bool
 	server := s3.Config{
-		Listen: c.Listen, SpoolDirectory: filepath.Join(g.Directory, "spool"), MaxObjectSize: int64(c.MaxObjectSize),
+		Listen: c.Listen, SpoolDirectory: filepath.Join(g.getDirectory(), "spool"), MaxObjectSize: int64(c.MaxObjectSize),
 		Domains: c.Domains, HeapSize: limitHeap(), UploadExpiry: c.UploadExpiry, Retention: c.Retention,
 		Logger: logger, LogsReads: c.AccessLog, Registerer: prometheus.DefaultRegisterer,
 		OnListen: func(address net.Addr) {

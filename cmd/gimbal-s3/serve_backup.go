@@ -53,7 +53,7 @@ func (f backupFlags) getBackupConfig(g *globals, local *localCluster) (*backup.C
 			`"gimbal-s3 create-backup-key FILE", or disable that with --backup-interval 0s`)
 	}
 	keys, err := backup.LoadPublicKeys(f.BackupKey)
-	return &backup.Config{Keys: keys, Directory: g.Directory, Interval: f.BackupInterval, Registerer: prometheus.DefaultRegisterer}, err
+	return &backup.Config{Keys: keys, Directory: g.getDirectory(), Interval: f.BackupInterval, Registerer: prometheus.DefaultRegisterer}, err
 }
 
 // prepareLocalCatalog finishes a pending restore of served, and locks it against another. It returns the configuration with
