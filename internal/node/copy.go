@@ -68,6 +68,7 @@ func (s *service) handleReadCopy(_ context.Context, call *rpc.Call, request *wir
 	for stripe := range slices.Chunk(found.Content, s.params.StripeSize) {
 		parts = append(parts, rpc.Reply{Payload: stripe})
 	}
+	call.MarkIndivisible() // GetSendableSize has limited its time on the link.
 	return call.QueueParts(found.Buffer, parts...)
 }
 

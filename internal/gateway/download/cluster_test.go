@@ -238,6 +238,7 @@ func (n *mockNode) handleCall(ctx context.Context, call *rpc.Call) error {
 	case wire.MethodRead:
 		return n.handleRead(ctx, call, b)
 	case wire.MethodReadCopy:
+		call.MarkIndivisible()
 		return call.QueueParts(nil, rpc.Reply{}, rpc.Reply{Payload: n.blob.content})
 	case wire.MethodGetPair:
 		return n.handleGetPair(call, b)

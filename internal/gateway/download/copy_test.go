@@ -35,9 +35,10 @@ func TestCopyTimeComesFromCopiesUnlessLinksAreLimited(t *testing.T) {
 	require.InEpsilon(t, 0.1, getSeconds(now), 0.01)
 }
 
+// On a faster link the copy is one indivisible write, which only the kernel lets other connections overtake.
 func TestLaterSliverOvertakesACopyOnALimitedLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const copySize, linkRate, copyTime = 200_000, 20_000_000, 10 * time.Millisecond
+		const copySize, linkRate, copyTime = 120_000, 12_000_000, 10 * time.Millisecond
 		params := blob.Params{ShardCount: 64, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}
 		c := newTestCluster(t, params, params.ShardCount, copySize)
 		c.downloader.stats.Store(&clusterStats{linkRate: linkRate})

@@ -32,6 +32,7 @@ func (m *model) sendCopy(endpoint *rpc.Endpoint, call *rpc.Call) error {
 	if size > request.GetSendableSize(endpoint) {
 		return call.QueueParts(nil, rpc.Reply{})
 	}
+	call.MarkIndivisible()
 	return call.QueueParts(nil, rpc.Reply{}, rpc.Reply{Payload: modelCopyContent[:size]})
 }
 

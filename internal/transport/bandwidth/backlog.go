@@ -28,6 +28,8 @@ type socketBacklog struct {
 	isTracked  bool
 	// isStuck means that the bytes wait for something other than the link, such as address resolution.
 	isStuck bool
+	// isIndivisible is that of the last write's Grant.
+	isIndivisible bool
 }
 
 // rateSample accumulates transmitted bytes and the time that they took.

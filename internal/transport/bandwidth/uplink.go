@@ -74,6 +74,8 @@ type Grant struct {
 	Size int
 	// LocalDelay is the expected time until the write has left this host.
 	LocalDelay time.Duration
+	// IsIndivisible means that Size exceeds the link's quantum. The socket should take all of it without blocking.
+	IsIndivisible bool
 
 	lane Class
 	// probeTime is the start of an upload's write beside a backlog, and otherwise zero.
@@ -163,7 +165,7 @@ func (u *Uplink) getNext(now time.Time) (next *Sender, excessSize int) {
 	}
 	class := w.urgency.Class
 	_, threshold = u.getLimits(class, now)
-	excessSize = u.getBacklog(w.flow, class, now) - threshold
+	excessSize = u.getBacklog(w.flow, class, now) - u.getOvertakenSize(w.flow, w.urgency) - threshold
 	// A class that is behind its floor is not paced: it would hold up the reads behind it.
 	if !u.queue.isBehindFloor(class, quantum) {
 		excessSize = max(excessSize, u.pacer.getExcessSize(&u.meter, class, now))
@@ -199,6 +201,9 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	s.isChosen = false
 	quantum, _ := u.getLimits(head.Class, now)
 	grant := Grant{Size: min(size, quantum, MaxWriteSize), lane: head.Class.GetLane()}
+	if grant.Size < min(size, MaxWriteSize) && u.isIndivisible(head, now) {
+		grant.Size, grant.IsIndivisible = min(size, MaxWriteSize), true
+	}
 	if head.Class == ClassWrite && u.meter.size > 0 {
 		grant.probeTime, u.overtaking.probeTime = now, now
 	}
@@ -222,7 +227,7 @@ func (u *Uplink) FinishWrite(s *Sender, grant Grant, writtenSize int, willReques
 	defer u.mutex.Unlock()
 	now := time.Now()
 	u.reservedSize -= grant.Size
-	s.backlog.socket, s.backlog.lane = s.Socket, grant.lane
+	s.backlog.socket, s.backlog.lane, s.backlog.isIndivisible = s.Socket, grant.lane, grant.IsIndivisible
 	u.meter.addWrite(&s.backlog, writtenSize, now)
 	if isProbe := !grant.probeTime.IsZero(); isProbe || !willRequest && len(u.queue.waiters) > 0 {
 		if u.measureBacklog(now); isProbe {

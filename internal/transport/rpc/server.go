@@ -162,6 +162,14 @@ func (c *Call) waitUntilSent() error {
 // handler's return, for up to FlushDelay.
 func (c *Call) Flush() { c.server.flush() }
 
+// MarkIndivisible lets a fast uplink take a large reply of ClassRead in one write, which saves its wake-ups. No reply on the
+// same connection can then overtake it, and no cancellation shortens it.
+func (c *Call) MarkIndivisible() {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	c.outbox.urgency.IsIndivisible = c.Class == ClassRead
+}
+
 // JoinBatch is for a handler that will share an fsync with others, and so end when they do. Its reply then waits up to
 // 1 ms for the others on its connection, to share a write with them.
 func (c *Call) JoinBatch() {

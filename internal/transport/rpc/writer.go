@@ -117,7 +117,7 @@ func (c *connection) writeFrames() {
 		}
 		batch := c.buildBatch(size, permit.LocalDelay)
 		c.mutex.Unlock()
-		_, err := c.conn.Write(batch)
+		err := c.writeBatch(batch, permit.IsIndivisible)
 		c.mutex.Lock()
 		c.hasSent, c.stalledTicks = true, 0
 		if err != nil {
@@ -129,6 +129,16 @@ func (c *connection) writeFrames() {
 		bufferpool.Put(batch)
 	}
 	c.isWriting = false
+}
+
+// writeBatch lifts the socket's limit of unsent bytes for an indivisible write, which would otherwise block and resume.
+func (c *connection) writeBatch(batch []byte, isIndivisible bool) error {
+	if secure, isTLS := c.conn.(*tlsConn); isTLS && isIndivisible {
+		secure.socket.SetMaxUnsentSize(maxUnsentSize + len(batch))
+		defer secure.socket.SetMaxUnsentSize(maxUnsentSize)
+	}
+	_, err := c.conn.Write(batch)
+	return err
 }
 
 // growStack gives a new goroutine a 16 KiB stack in one step, while there are few frames to adjust.
