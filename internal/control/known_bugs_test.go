@@ -187,7 +187,6 @@ func TestRotationWhoseCallerHasTimedOutDoesNotStart(t *testing.T) {
 
 // Four lean nodes will be 65% full after the drain, and would need 97% in the full layout.
 func TestConversionDuringADrainCountsTheAwaitedSlots(t *testing.T) {
-	knownbug.ExpectFailure(t, 7715)
 	const diskBytes, slotBytes = 1000 << 30, 40 << 30
 	runClusterTest(t, 5, 0, nil, func(t *testing.T, c *testCluster) {
 		requireCall(c, (*Controller).ChangeLayout, LayoutChange{Layout: membership.LayoutLean})

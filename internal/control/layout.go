@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -45,9 +46,9 @@ func (c *Controller) ChangeLayout(ctx context.Context, change LayoutChange) (str
 		return struct{}{}, err
 	}
 	if current := t.getSnapshot(); current.policy.Layout.IsLean() && !change.Layout.IsLean() && !change.IgnoresRoom {
-		if nodes := t.status.observeNodes(current).findNodesWithoutRoom(); len(nodes) > 0 {
-			return struct{}{}, newInvalidError("%s: the secondary slivers would fill more than %.0f%% of the disk; add capacity, or use --force",
-				health.FormatNames("node", nodes), 100*rotation.SteadyUsageLimit)
+		observed := t.status.observeNodes(current)
+		if err := observed.checkConversionRoom(t.status.describeCluster(observed)); err != nil {
+			return struct{}{}, err
 		}
 	}
 	return struct{}{}, t.commitState(func(next *snapshot) error {
@@ -71,12 +72,60 @@ func (c *Client) ChangeLayout(ctx context.Context, change LayoutChange) error {
 	return err
 }
 
-// findNodesWithoutRoom returns the nodes that a conversion to the full layout would fill above rotation.SteadyUsageLimit.
-func (o observation) findNodesWithoutRoom() []committee.NodeID {
+// checkConversionRoom returns an error unless a conversion to the full layout is known to fit on every disk.
+func (o observation) checkConversionRoom(cluster rotation.Cluster) error {
+	var liveBytes, omittedBytes float64
+	var unknownNodes []committee.NodeID
+	for _, member := range o.committee.Members {
+		report := o.nodes[member.ID].report
+		liveBytes += max(0, float64(cmp.Or(report.LiveBytes, report.StoredBytes)))
+		omittedBytes += max(0, float64(report.Conversion.OmittedBytes))
+		if report.Epoch == 0 && o.committee.GetSlotCount(member.ID) > 0 && !member.Lost {
+			unknownNodes = append(unknownNodes, member.ID)
+		}
+	}
+	if omittedBytes == 0 {
+		return nil
+	}
+	if len(unknownNodes) > 0 {
+		return newInvalidError("%s: the free space is unknown without a report; try again when they are up, or use --force",
+			health.FormatNames("node", unknownNodes))
+	}
+	// EstimateSlotBytes is too low while reports precede the epoch, and the mean is while a node's slots are rebuilt.
+	params := o.committee.Params
+	slotBytes := max(cluster.EstimateSlotBytes(), liveBytes/float64(params.ShardCount*params.PartitionCount))
+	if nodes := o.findNodesWithoutRoom(o.estimateIncomingBytes(cluster, slotBytes, omittedBytes/max(liveBytes, 1))); len(nodes) > 0 {
+		return newInvalidError("%s: the secondary slivers would fill more than %.0f%% of the disk; add capacity, or use --force",
+			health.FormatNames("node", nodes), 100*rotation.SteadyUsageLimit)
+	}
+	return nil
+}
+
+// estimateIncomingBytes returns what each node has yet to copy for its awaited and announced slots, in the full layout. A lean
+// slot has slotBytes, and omits omittedRatio times as many.
+func (o observation) estimateIncomingBytes(cluster rotation.Cluster, slotBytes, omittedRatio float64) map[committee.NodeID]float64 {
+	announcedCounts := map[committee.NodeID]int{}
+	if o.Rotation != nil && o.Rotation.Announced != nil {
+		for _, move := range o.Rotation.Announced.Moves {
+			announcedCounts[move.To]++
+		}
+	}
+	incomingBytes := map[committee.NodeID]float64{}
+	for id, node := range o.nodes {
+		if !node.hasCurrentReport || len(node.awaitedSlots) > 0 || announcedCounts[id] > 0 {
+			incomingBytes[id] = (1 + omittedRatio) * cluster.EstimateMissingBytes(id, announcedCounts[id], slotBytes)
+		}
+	}
+	return incomingBytes
+}
+
+// findNodesWithoutRoom returns the nodes that a conversion to the full layout and their incomingBytes would fill above
+// rotation.SteadyUsageLimit.
+func (o observation) findNodesWithoutRoom(incomingBytes map[committee.NodeID]float64) []committee.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.nodes)), func(id committee.NodeID) bool {
 		report := o.nodes[id].report
-		storedBytes, omittedBytes := float64(report.StoredBytes), float64(report.Conversion.OmittedBytes)
-		return omittedBytes <= 0 || storedBytes+omittedBytes <= rotation.SteadyUsageLimit*(storedBytes+float64(report.FreeBytes))
+		storedBytes, addedBytes := float64(report.StoredBytes), float64(report.Conversion.OmittedBytes)+incomingBytes[id]
+		return addedBytes <= 0 || storedBytes+addedBytes <= rotation.SteadyUsageLimit*(storedBytes+float64(report.FreeBytes))
 	})
 }
 

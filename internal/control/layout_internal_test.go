@@ -18,7 +18,7 @@ func TestConversionToFullCountsTheOmittedSliversAsUsed(t *testing.T) {
 	observed := observation{snapshot: &snapshot{}, nodes: map[committee.NodeID]*nodeObservation{
 		"fits": newNode(580, 290), "exceeds the limit": newNode(600, 300), "exceeds the disk": newNode(800, 400), "no lean pair": newNode(950, 0),
 	}}
-	require.Equal(t, []committee.NodeID{"exceeds the disk", "exceeds the limit"}, observed.findNodesWithoutRoom())
+	require.Equal(t, []committee.NodeID{"exceeds the disk", "exceeds the limit"}, observed.findNodesWithoutRoom(nil))
 
 	observed.policy.Layout = membership.LayoutFull
 	require.EqualValues(t, 290, observed.getPendingGrowth(observed.nodes["fits"]))

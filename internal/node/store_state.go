@@ -106,7 +106,7 @@ func (n *Node) GetReport() (report membership.NodeReport) {
 		report.Disk = membership.DiskOld
 	case current.reconciler.Syncer.HasLostIndex():
 		report.Disk = membership.DiskEmpty
-	case !usage.Writable:
+	case !usage.Writable || current.reconciler.Backfiller.LacksSpace():
 		report.Disk = membership.DiskFull
 	}
 	return report

@@ -85,7 +85,6 @@ func (n *nodeHost) limitDiskSize(totalBytes int64) (stop func()) {
 
 func TestNewOwnerWithoutRoomForALargePairReturnsItsSlot(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7713)
 	runWorld(t, newLeanScriptConfig(), func(w *world) {
 		s := newScript(w)
 		s.storeLargeBlobs(1, 16<<20)

@@ -54,12 +54,17 @@ func (c Cluster) getLiveBytes(id committee.NodeID) float64 {
 	return max(0, float64(cmp.Or(c.Details[id].LiveBytes, c.Details[id].StoredBytes)))
 }
 
+// EstimateMissingBytes returns what a node has yet to copy for its slots and announcedCount more, if each has slotBytes.
+func (c Cluster) EstimateMissingBytes(id committee.NodeID, announcedCount int, slotBytes float64) float64 {
+	slotCount := c.Committee.GetSlotCount(id) + countSlots(c.Nodes[id].HeldSlots) + announcedCount
+	return max(0, slotBytes*float64(slotCount)-c.getLiveBytes(id))
+}
+
 // GetDiskUse returns the space of a node if each slot has slotBytes.
 func (c Cluster) GetDiskUse(id committee.NodeID, slotBytes float64) DiskUse {
 	storedBytes, freeBytes := max(0, float64(c.Details[id].StoredBytes)), max(0, float64(c.Details[id].FreeBytes))
-	expectedBytes := slotBytes * float64(c.Committee.GetSlotCount(id)+countSlots(c.Nodes[id].HeldSlots))
 	return DiskUse{
-		UsedBytes:     storedBytes + max(0, expectedBytes-c.getLiveBytes(id)),
+		UsedBytes:     storedBytes + c.EstimateMissingBytes(id, 0, slotBytes),
 		CapacityBytes: storedBytes + freeBytes,
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment/assignmenttest"
@@ -20,7 +19,6 @@ import (
 
 // The controller evicts a node only if it reports a failed disk without interruption.
 func TestDiskStaysFailedWhileNoSegmentCanBeCreated(t *testing.T) {
-	knownbug.ExpectFailure(t, 7714)
 	synctest.Test(t, func(t *testing.T) {
 		params := blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.MinStripeSize}
 		target := assignmenttest.OpenStoreOnFS(t, params, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

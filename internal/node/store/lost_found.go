@@ -31,7 +31,7 @@ func (g *garbageCollector) setUnknownFilesAside(context.Context) error {
 	fileCount := 0
 	for _, name := range names {
 		isListed, isLoaded := g.store.segments.getFileState(name)
-		if isListed || isUnverifiedMark(name) {
+		if isListed || isUnverifiedMark(name) || name == probeFileName {
 			continue
 		}
 		// A store with a read-only index has not completed its Open, which may still adopt the file.

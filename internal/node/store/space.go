@@ -15,6 +15,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/base/durable"
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/node/disk"
 )
 
@@ -45,6 +46,8 @@ type Usage struct {
 	// ReadFailure is why a failed disk does not serve reads either, or nil.
 	ReadFailure error
 	isFull      bool
+	// minFreeBytes is the FreeBytes at which the disk is full.
+	minFreeBytes int64
 }
 
 // HasFailedDisk reports whether writes fail for another reason than a lack of space.
@@ -54,6 +57,11 @@ func (u Usage) HasFailedDisk() bool { return u.Failure != nil && !durable.IsOutO
 func (u Usage) IsFull() bool { return u.isFull }
 
 var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTimeout)
+
+// HasRoomForPair reports whether a pair of layout can be written before the disk is full.
+func (u Usage) HasRoomForPair(layout blob.Layout) bool {
+	return u.FreeBytes-getStoredLength(layout) > u.minFreeBytes
+}
 
 // diskMonitor tracks the free space and whether writes succeed.
 type diskMonitor struct {
@@ -126,8 +134,9 @@ func (m *diskMonitor) GetUsage() Usage {
 	m.mutex.Lock()
 	m.refreshFreeSpace()
 	usage.FreeBytes, usage.TotalBytes = max(0, m.availableBytes-m.reserveBytes), m.totalBytes
+	usage.minFreeBytes = m.reserveBytes / fullDivisor
 	// One very large pair that does not fit does not make the disk full.
-	usage.isFull = usage.FreeBytes <= max(m.reserveBytes/fullDivisor, min(m.refusedBytes-1, minSegmentSize))
+	usage.isFull = usage.FreeBytes <= max(usage.minFreeBytes, min(m.refusedBytes-1, minSegmentSize))
 	m.mutex.Unlock()
 	usage.isFull = usage.isFull || durable.IsOutOfSpace(usage.Failure)
 	usage.Writable = !usage.isFull && usage.Failure == nil && m.store.getFailure() == nil
@@ -239,7 +248,7 @@ func (m *diskMonitor) checkDisk() error {
 	if knownError != nil && !durable.IsOutOfSpace(*knownError) {
 		return nil
 	}
-	err := m.probeDisk()
+	err := m.probeDirectories()
 	if knownError != nil && durable.IsOutOfSpace(err) {
 		err = nil
 	} else if err != nil {
@@ -249,11 +258,21 @@ func (m *diskMonitor) checkDisk() error {
 	return err
 }
 
-// probeDisk writes, syncs, reads and removes a small file. The read bypasses the page cache.
-func (m *diskMonitor) probeDisk() error {
+// probeDisk tests the disk in the store's own directory, where no fault of a single segment or index file affects it.
+func (m *diskMonitor) probeDisk() error { return m.probeFile(m.store.getPath(probeFileName)) }
+
+// probeDirectories also tests the segment directory, which can refuse new pairs on a disk that otherwise works.
+func (m *diskMonitor) probeDirectories() error {
+	if err := m.probeDisk(); err != nil {
+		return err
+	}
+	return m.probeFile(m.store.config.FS.PathJoin(m.store.getPath(segmentDirectoryName), probeFileName))
+}
+
+// probeFile writes, syncs, reads and removes a small file at path. The read bypasses the page cache.
+func (m *diskMonitor) probeFile(path string) error {
 	m.probeSemaphore <- struct{}{}
 	defer func() { <-m.probeSemaphore }()
-	path := m.store.getPath(probeFileName)
 	file, err := m.store.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -274,7 +293,7 @@ func (m *diskMonitor) probeFailedDisk() {
 	if writeError == nil && !m.store.index.db.readOnly {
 		return
 	}
-	if err := m.probeDisk(); err != nil && writeError != nil {
+	if err := m.probeDirectories(); err != nil && writeError != nil {
 		m.writeError.Store(&err) // a full disk may have failed since
 	} else if err == nil {
 		m.store.config.Logger.Info("the disk accepts writes again")

@@ -236,7 +236,7 @@ func (b *Backfiller) getPairError(pair *missingPair, slotError error) error {
 // has happened to the pair since the scan.
 func (b *Backfiller) prepareAttempt(pair *missingPair) error {
 	b.mutex.Lock()
-	isRecordCurrent := pair.isRecordCurrent && !pair.needsRecheck
+	isRecordCurrent, wasRefused := pair.isRecordCurrent && !pair.needsRecheck, b.queue.refusedPairs[pair]
 	pair.needsRecheck = false // The entry is read after this.
 	b.mutex.Unlock()
 	if pair.epoch = b.GetRoles().GetEpoch(); !isRecordCurrent {
@@ -248,6 +248,10 @@ func (b *Backfiller) prepareAttempt(pair *missingPair) error {
 	}
 	if b.IsUploading(pair.id) {
 		return errUploading
+	}
+	// The first attempt is always made, because whole copies yield their space only as the disk fills.
+	if wasRefused && !b.Store.GetUsage().HasRoomForPair(pair.layout) {
+		return store.ErrFull
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
+	"github.com/vanterra/gimbal/internal/node/store"
 )
 
 const (
@@ -101,6 +102,8 @@ type pairQueue struct {
 	untriedCount  int
 	// failedCount is the pairs in any other state.
 	failedCount int
+	// refusedPairs is the tracked pairs of which an attempt has failed with store.ErrFull.
+	refusedPairs map[*missingPair]bool
 	// waiting is the pairs whose next attempt has not started.
 	waiting []*missingPair
 
@@ -127,6 +130,7 @@ func newPairQueue() *pairQueue {
 	return &pairQueue{
 		pairs: map[pairKey]*missingPair{}, slots: map[assignment.Slot]slotCounts{}, untriedCounts: map[int]int{},
 		sources: map[committee.NodeID]*source{}, probeTimes: map[committee.NodeID]time.Time{}, slowBatchLength: 1,
+		refusedPairs: map[*missingPair]bool{},
 	}
 }
 
@@ -208,7 +212,11 @@ func (q *pairQueue) finishAttempt(pair *missingPair, now time.Time) (isForgotten
 	q.adjustCounts(pair, -1)
 	if isFinished || q.failedCount >= maxFailedPairs {
 		delete(q.pairs, pairKey{pair.id, pair.slot.Shard})
+		delete(q.refusedPairs, pair)
 		return !isFinished
+	}
+	if errors.Is(err, store.ErrFull) {
+		q.refusedPairs[pair] = true
 	}
 	lacksSlivers := errors.Is(err, repair.ErrLost)
 	if pair.wasLost = pair.wasLost || lacksSlivers; errors.Is(err, repair.ErrClaimed) {
