@@ -113,6 +113,7 @@ func (e *epochStarter) prepareEpoch(next *snapshot, now time.Time) (*planner.Pla
 	hasPassedDeadline := now.After(handover.PreviousDeadline) ||
 		due.isScheduled() && !due.StartTime.Before(handover.PreviousDeadline)
 	next.IsOverdue = handover.IsUnfinished && (next.IsOverdue || hasPassedDeadline)
+	next.IsRemainderStalled = (due.isScheduled() || due == nil && next.IsRemainderStalled) && !handover.IsUnfinished && !handover.HasNewMoves
 	if due != nil {
 		next.Schedule = next.Schedule.RecordRotation(now, interval, due.isScheduled())
 		next.finishRotation(plan)

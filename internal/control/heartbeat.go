@@ -89,6 +89,7 @@ func validateHeartbeat(peer identity.Peer, heartbeat membership.Heartbeat) error
 		len(report.IncompleteSlots), len(report.HeldSlots), len(report.LostSlots), len(report.UnsyncedSlots),
 		len(report.MissingSlots), len(report.LostBlobCounts), len(report.MaxPairCounts), len(report.KnownPairCounts),
 		len(report.PartialSlots), len(report.DamagedSlots), len(report.FirstGapEpochs), len(report.UnscannedSlots),
+		len(report.DisconnectedSlots),
 	) > blob.MaxPartitionCount {
 		return newInvalidError("the report lists more than %d partitions", blob.MaxPartitionCount)
 	}

@@ -112,7 +112,6 @@ func TestEpochsStartDuringAStreamOfBlocks(t *testing.T) {
 }
 
 func TestScheduleContinuesBesideASourceThatCannotRelease(t *testing.T) {
-	knownbug.ExpectFailure(t, 7703)
 	runClusterTest(t, 8, 1, setSchedule, func(t *testing.T, c *testCluster) {
 		c.setProgress(progressCopied)
 		slot, _, _ := findMovedSlot(t, c.rotateEpoch(RotateRequest{}))

@@ -105,7 +105,23 @@ func (o observation) isReleased(source committee.NodeID, partition, shard int) b
 	isLagging := node.report.Epoch+1 < o.committee.Epoch ||
 		node.report.Epoch < o.committee.Epoch && time.Since(o.committee.StartTime) > downTimeout
 	isFaulty = isFaulty || isLagging && node.report.Disk == membership.DiskFull
+	// One broken link prevents it too. The source may then have a pair that only the link keeps from the owner.
+	isFaulty = isFaulty || node.hasCurrentReport && node.report.DisconnectedSlots[partition].Has(shard) &&
+		!o.nodes[slot.Owner].hasLostBlob(partition, shard) && !o.verdicts[slot.Owner].IsUnusable()
 	return (isFaulty || isQuarantined) && o.nodes[slot.Owner].isSlotComplete(partition, shard)
+}
+
+// countUnneededDisconnectedSlots counts the DisconnectedSlots of node for which isReleased holds.
+func (o observation) countUnneededDisconnectedSlots(node committee.NodeID) (count int) {
+	params := o.committee.Params
+	for partition, shards := range o.nodes[node].report.DisconnectedSlots {
+		for shard := range shards.All() {
+			if partition >= 0 && partition < params.PartitionCount && shard < params.ShardCount && o.isReleased(node, partition, shard) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // getProbeReportsLocked returns the reports of the processes that are up, about the nodes that are up.

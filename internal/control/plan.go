@@ -56,8 +56,8 @@ func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan ep
 			return observed.isRemovalDue(member.ID, blockedRemovals)
 		}),
 	}
-	if request.isScheduled() && s.hasDeferredReplacement() {
-		// The schedule yields to the operator's rotation.
+	if request.isScheduled() && s.hasDeferredReplacement() && !s.IsRemainderStalled {
+		// The schedule yields to the operator's rotation, unless that has made no progress for a whole interval.
 		request = nil
 	}
 	switch {

@@ -40,6 +40,9 @@ type state struct {
 	// IsOverdue means that the previous epoch ended past its deadline with its handover unfinished.
 	// Without it, each scheduled epoch would hide the overrun behind a new deadline.
 	IsOverdue bool `cbor:"9,keyasint,omitempty"`
+	// IsRemainderStalled means that the latest scheduled rotation found no handover unfinished, and that neither it nor a
+	// later epoch has moved a slot or answered an operator's rotation.
+	IsRemainderStalled bool `cbor:"178,keyasint,omitempty"`
 	// ReservationID is random, so that two leaders who reserve one number notice it.
 	ReservationID uint64 `cbor:"10,keyasint,omitempty"`
 	// Formats bounds those of the next committee from below. The checkpoint replicas store it before that is signed, so a

@@ -183,8 +183,9 @@ func (o observation) describeNode(member committee.Member, incompleteCount int, 
 			status.LostSlotCount += shards.Intersect(o.committee.GetOwnedShards(member.ID, partition)).Count()
 		}
 	}
-	// Once no slot names the node, only a working store can still release what it holds.
-	canRelease := isNamed || node.hasCurrentReport && report.Disk != membership.DiskFailed
+	// Once no slot names the node, only a working store with a link to the owners can still release what it holds.
+	canRelease := isNamed || node.hasCurrentReport && report.Disk != membership.DiskFailed &&
+		o.countUnneededDisconnectedSlots(member.ID) < status.HeldSlotCount
 	switch {
 	case node.isDown:
 		status.State = NodeDown

@@ -67,6 +67,8 @@ type NodeReport struct {
 	FirstGapEpochs map[int]uint64 `cbor:"62,keyasint,omitempty"`
 	// DamagedSlots are the slots of which the node is a source and has lost pairs, whether it holds any or not.
 	DamagedSlots map[int]committee.ShardSet `cbor:"61,keyasint,omitempty"`
+	// DisconnectedSlots are the held slots whose owner has long answered no request to release them.
+	DisconnectedSlots map[int]committee.ShardSet `cbor:"178,keyasint,omitempty"`
 	// HasUnknownKey means that the committee lists another signing key for the node, so its acknowledgements are invalid.
 	HasUnknownKey bool `cbor:"80,keyasint,omitempty"`
 	// IsAtUndecidedLimit means that the store lacks room for a page of undecided records, so an index sync may wait.

@@ -42,3 +42,18 @@ func TestSourceThatSendsHeartbeatsButNoDataIsBypassed(t *testing.T) {
 		s.waitForState('E', control.NodeActive)
 	})
 }
+
+func TestSourceWithoutALinkToItsSuccessorStopsDraining(t *testing.T) {
+	t.Parallel()
+	runWorld(t, newLeanScriptConfig(), func(w *world) {
+		s := newScript(w)
+		blobs := s.storeLargeBlobs(2, 100_000)
+		s.network.Partition("A", "E")
+		s.moveSlots("A", "E")
+		s.waitForState('E', control.NodeActive)
+		require.Equal(s.t, control.NodeDraining, s.getNodeState('A'))
+		s.advanceTime(time.Minute)
+		s.waitForState('A', control.NodeStandby)
+		require.True(s.t, s.holdsPair('A', blobs[0]), "no owner has confirmed the pair")
+	})
+}

@@ -123,6 +123,7 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 		FreeBytes:        usage.FreeBytes,
 		Writable:         usage.Writable,
 	}
+	report.DisconnectedSlots = map[int]committee.ShardSet{}
 	report.Conversion = r.converter.GetReport()
 	report.SyncedEra = r.Syncer.GetSyncedEra(current)
 	report.IsAtUndecidedLimit = r.Syncer.IsAtUndecidedLimit()
@@ -142,6 +143,9 @@ func (r *Reconciler) GetReport() membership.NodeReport {
 		}
 		if held := r.Releaser.GetHeldShards(current, partition); !held.IsEmpty() {
 			report.HeldSlots[partition] = held
+			if disconnected := r.Releaser.GetDisconnectedShards(current, partition, held); !disconnected.IsEmpty() {
+				report.DisconnectedSlots[partition] = disconnected
+			}
 		}
 	}
 	r.Metrics.VotingSlots.Set(float64(votingCount))

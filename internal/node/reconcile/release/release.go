@@ -22,6 +22,8 @@ const (
 	releaseInterval      = 500 * time.Millisecond
 	idleReleaseInterval  = 10 * time.Second
 	requestRetryInterval = 3 * time.Second
+	// disconnectionTimeout is how long an owner must fail every request before its slots count as disconnected.
+	disconnectionTimeout = time.Minute
 )
 
 // Config holds the dependencies of a Releaser.
@@ -41,6 +43,8 @@ type Releaser struct {
 	mutex         sync.Mutex
 	isReleasingTo map[committee.NodeID]bool
 	nextRequestAt map[committee.NodeID]time.Time
+	// failureStartTimes has the owners that have not answered the latest request, with the time of the first such failure.
+	failureStartTimes map[committee.NodeID]time.Time
 	// releasedShards is, by partition, the former slots all of whose pairs were deleted in releasedEpoch.
 	releasedShards map[int]committee.ShardSet
 	releasedEpoch  uint64
@@ -52,7 +56,7 @@ type Releaser struct {
 func New(config Config) *Releaser {
 	return &Releaser{
 		Config: config, isReleasingTo: map[committee.NodeID]bool{}, nextRequestAt: map[committee.NodeID]time.Time{},
-		retentionCounts: map[assignment.Slot]uint64{},
+		retentionCounts: map[assignment.Slot]uint64{}, failureStartTimes: map[committee.NodeID]time.Time{},
 	}
 }
 
@@ -130,6 +134,32 @@ func (r *Releaser) GetHeldShards(current *assignment.Roles, partition int) commi
 	return r.getUnreleasedShards(current, partition).Subtract(own.Announced.Subtract(former))
 }
 
+// recordAnswer notes whether owner has answered a request.
+func (r *Releaser) recordAnswer(owner committee.NodeID, hasAnswered bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The failures of an owner that is down say nothing of the link.
+	if hasAnswered || r.GetRoles().View.RoutingState.IsDown(owner) {
+		delete(r.failureStartTimes, owner)
+	} else if r.failureStartTimes[owner].IsZero() {
+		r.failureStartTimes[owner] = time.Now()
+	}
+}
+
+// GetDisconnectedShards returns those of held whose owner in partition has answered no request for disconnectionTimeout.
+func (r *Releaser) GetDisconnectedShards(current *assignment.Roles, partition int, held committee.ShardSet) (shards committee.ShardSet) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for shard := range held.All() {
+		owner := current.View.Committee.GetSlot(partition, shard).Owner
+		startTime, isFailing := r.failureStartTimes[owner]
+		if isFailing && time.Since(startTime) >= disconnectionTimeout {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
+}
+
 // releaseSlots asks the owner of each former slot for confirmations, and drops unneeded indexes.
 func (r *Releaser) releaseSlots(ctx context.Context, current *assignment.Roles) time.Duration {
 	slotsByOwner := map[committee.NodeID][]assignment.Slot{}
@@ -145,10 +175,9 @@ func (r *Releaser) releaseSlots(ctx context.Context, current *assignment.Roles) 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(
-		r.nextRequestAt,
-		func(owner committee.NodeID, _ time.Time) bool { return slotsByOwner[owner] == nil },
-	)
+	isUnneeded := func(owner committee.NodeID, _ time.Time) bool { return slotsByOwner[owner] == nil }
+	maps.DeleteFunc(r.nextRequestAt, isUnneeded)
+	maps.DeleteFunc(r.failureStartTimes, isUnneeded)
 	if len(slotsByOwner) == 0 {
 		return idleReleaseInterval
 	}

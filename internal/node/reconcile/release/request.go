@@ -99,7 +99,7 @@ func (r *Releaser) selectAttemptedSlots(
 	reply, _, err := wire.Call[wire.ProgressReply](ctx, r.Client, owner, wire.Request{
 		Method: wire.MethodGetProgress, Class: rpc.ClassRepair, Priority: assignment.ControlPriority, Header: request,
 	})
-	if err != nil {
+	if r.recordAnswer(owner.ID, err == nil); err != nil {
 		return nil, err
 	}
 	if reply.Epoch != epoch {
