@@ -25,8 +25,8 @@ type Record struct {
 	ID        ID
 	Reference Reference
 	// Size, MetadataHash and MediaType describe the content. They are zero in the tombstone of a reference that never
-	// existed, and in a reservation, except that its MediaType is the exponent of its timeout. In a tombstone of
-	// AllReferences, MetadataHash is an AbsenceFilter.
+	// existed, and in a reservation, except that its MediaType is the exponent of its timeout and its Size may be
+	// ReplacingReservationSize. In a tombstone of AllReferences, MetadataHash is an AbsenceFilter.
 	Size         int64
 	MetadataHash Hash
 	// Generation is numbered as in the record's format; see GetRank.

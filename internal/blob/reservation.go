@@ -25,3 +25,11 @@ func NewReservation(id ID, reference Reference, rank Rank) Record {
 	}
 	return Record{ID: id, Reference: reference, IsReservation: true, Generation: uint32(rank), ExpiresAt: NoExpiry}
 }
+
+// ReplacingReservationSize is the Size of a reservation that replaces one for which MayCoverPublicWrite holds.
+const ReplacingReservationSize = 1
+
+// MayCoverPublicWrite reports whether r is the reservation of a public rank, or one that may have replaced such a reservation.
+func (r Record) MayCoverPublicWrite() bool {
+	return r.IsReservation && r.Purpose == PurposeNone && (r.GetRank().GetKind() == KindPublic || r.Size == ReplacingReservationSize)
+}

@@ -154,6 +154,11 @@ func (s *service) readVote(request *wire.LookupRequest, vote *wire.Vote) error {
 	vote.IsLive = isSynced && state.Record != nil && state.Record.IsLive(now)
 	vote.HasLiveReference = state.Entry.Record != nil && state.Entry.Record.IsLive(now)
 	vote.Bound, vote.IsAbandoned = omitIfEqual(state.Bound, state.Record), s.reconciler.IsDenied(state.Entry)
+	if request.WithPublicWrites && isSynced {
+		if err := s.describePublicWrites(state.Entry, undecided, now, vote); err != nil {
+			return err
+		}
+	}
 	if request.Reference == blob.AllReferences && request.Reservation != nil {
 		if err := s.describeReferences(state.Entry, undecided, vote); err != nil {
 			return err

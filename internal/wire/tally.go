@@ -144,6 +144,9 @@ func (t *Tally) isDeniedToAudience() bool {
 	return count >= t.Committee.Params.GetQuorum()
 }
 
+// GetID returns the blob that the lookup names.
+func (t *Tally) GetID() blob.ID { return t.request.ID }
+
 // GetReference returns the reference that the lookup names.
 func (t *Tally) GetReference() blob.Reference { return t.request.Reference }
 

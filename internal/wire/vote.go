@@ -36,6 +36,8 @@ type LookupRequest struct {
 	WriteBack []blob.Record `cbor:"190,keyasint,omitempty"`
 	// NeedsRemovals raises the limit of Vote.Removals from DefaultRemovalCount to MaxRemovalCount.
 	NeedsRemovals bool `cbor:"194,keyasint,omitempty"`
+	// WithPublicWrites asks for Vote.PublicWriteEvidence and Vote.IsUnreferenced.
+	WithPublicWrites bool `cbor:"240,keyasint,omitempty"`
 	// MinExpiresAt replaces Intent before format 3, and is at most the expiry of the record to commit.
 	MinExpiresAt int64 `cbor:"21,keyasint,omitempty"`
 	// IsUnsigned replaces a withdrawal before format 3: no record was signed under ReleasedLockID.
@@ -94,6 +96,10 @@ type Vote struct {
 	ReferenceBound blob.Rank `cbor:"192,keyasint,omitempty"`
 	// HasLiveReference means that the node has a live record of some reference to the blob.
 	HasLiveReference bool `cbor:"50,keyasint,omitempty"`
+	// PublicWriteEvidence, if set, is a record of the blob which suggests that some node may hold a live public one.
+	PublicWriteEvidence *blob.Record `cbor:"240,keyasint,omitempty"`
+	// IsUnreferenced means that the node has no record of the blob that is live by its own clock or the controller's.
+	IsUnreferenced bool `cbor:"241,keyasint,omitempty"`
 	// VisibilityVersion was read before Visible. Unlike Digest, it changes only when the node gains a record that the
 	// audience may see. It is comparable only with the same node's, and 0 if the node does not report it.
 	VisibilityVersion uint64 `cbor:"30,keyasint,omitempty"`

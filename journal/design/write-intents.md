@@ -1,7 +1,7 @@
 # Write intents
 
 The fix of bugs [450](../bugs/bug-450-extension-revives-expired.md), [458](../bugs/bug-458-addition-revives-deleted-blob.md) and [5380](../bugs/bug-5380-write-above-delayed-deletion.md), built for format 3.
-The last section is a design for [215](../bugs/bug-215-failed-write-applies-in-part.md), which is not built. The models are in `test/models`.
+Later sections have the fix of [7304](../bugs/bug-7304-private-upload-revives-a-hidden-public-record.md), and a design for [215](../bugs/bug-215-failed-write-applies-in-part.md), which is not built. The models are in `test/models`.
 
 A failed extension or addition can leave its record on a silent or lying node, which reveals it after a 404. Release 81d8f49 remembers the doubt in memory, and ends it by
 asking each other. The first sketch made the doubt a durable record, which any higher record replaced. The search refuted that sketch in 10 steps.
@@ -163,6 +163,41 @@ counts an intent as open while a disk has it. In the other, a node that had miss
 | `TestReadsOfABlobInDoubtQueryOnlyTheSilentOwner` | Deleted with the query |
 | Tests that require an immediate 404 beside a blocked commit | They start after 60 s of uptime, and block only the writer's commits. One allows a 503 while the lock lasts. |
 | `TestLeaseOfAFailedExtensionEndsWithTheReference` blocked the query. | It blocks the resolver's copy of the record. |
+
+## Evidence of public writes (7304)
+
+1. A gateway signs a public record only once a quorum has *evidence* of it: its reservation, its intent, or an earlier record of its generation. Only the first upload lacked that. A small one sends its reservation with the pairs.
+   The commit replaces it, so a successful upload leaves no further row. Index syncs and handovers carry it like any record. A reservation of another kind that replaces it says so.
+2. The lookup that precedes a private upload's transfer asks for that evidence. Without any in a quorum, the upload proceeds. Its repetition after a 428 does not ask again.
+3. It also proceeds if `f + 1` shards have a live reference and its pair or a source, or `2f + 1` have a live reference. The content is then stored without this upload.
+4. If `2f + 1` shards have acknowledged no live reference, in votes that reserve the rank, it first commits a tombstone of all references. Otherwise it waits for more votes, and gets 503 after 5 s.
+
+`FailedUploadModel` has one public upload, one private one, collection, repair and marks. It has no handover, and one reference.
+
+| Rules | Faults | Result |
+|---|---|---|
+| Final | One liar | No revival and no lost write, in 39,339 states |
+| Final | One lost disk | The same, in 2,563,221 states |
+| A first upload reserves nothing, as at d74b435e | One lost disk | Revival |
+| Rule 3 counts any `f + 1` shards with the record | One lost disk | Revival in 15 steps: the replaced disk has the record, and no mark yet. **This was the first version of the code.** |
+| Only a reservation is evidence | One liar | Revival: the record has replaced it on the one honest shard |
+| `f + 1` shards allow the tombstone, or it is not reserved | One liar | Lost write |
+
+| Option | Why not |
+|---|---|
+| Marks per record, below | A liar beside one honest holder defeats them, and they change every read and handover. They would also cover [7940](../bugs/bug-7940-failed-public-write-without-evidence.md) and the 503 of 215. |
+| An intent for each first upload | It needs a settlement, and leaves an index row. |
+| A tombstone before every first private upload | It costs public uploads nothing, but doubles the commits of every S3 object, whose rank the revocation lists must then name. |
+| A node notes the pairs that it collects without a record | That note is unsigned, so a handover loses it. |
+
+A wrong guess: that a private reservation could count as evidence unless its write is pending. A node without a pair marks nothing as pending, so an upload that
+had got a 428 cancelled its own reservation each time (`TestFloorRule8StalledAddRevivesNoGrant`).
+
+**Cost.** A first public upload has one more signature, and on each node one more verification and synced index write. Above 1 MiB it has one more lookup. Uploads with a TTL after the first era, and private ones, already paid that.
+A private upload of content whose public references have all expired commits a tombstone first. One that races with the first public upload of its content can make that start again.
+The 503 of 215 now also occurs before the record has spread, if a node that answers has it and the silent shards would decide.
+
+COSTS
 
 ## Denials per record (215)
 

@@ -68,8 +68,10 @@ func (u *Uploader) runOperation(ctx context.Context, o operation) (*committee.Ce
 	}
 	r := &operationRun{
 		operation: o, uploader: u, lostReservationCount: o.NamedReservationCount,
-		request: wire.LookupRequest{ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord},
-		queue:   queueEntry{queues: &u.referenceQueues, onWait: o.onWait},
+		request: wire.LookupRequest{
+			ID: o.ID, Audience: o.audience, IsPending: o.needsContent, NeedsLiveRecord: o.needsLiveRecord, WithPublicWrites: o.withPublicWrites,
+		},
+		queue: queueEntry{queues: &u.referenceQueues, onWait: o.onWait},
 	}
 	certificate, err := r.runAttempts(ctx)
 	if r.sent.hasNewRecord && !o.isReadOnly {

@@ -27,7 +27,7 @@ func (r *operationRun) tryFirstWrite(ctx context.Context) (*committee.Certificat
 		return nil, errNeedsLookup
 	}
 	if p.kind == blob.KindPrivate {
-		if err := r.uploader.checkNoDenials(ctx, wire.LookupRequest{ID: r.ID, Reference: tally.GetReference()}); err != nil {
+		if err := r.uploader.checkNoDenials(ctx, wire.LookupRequest{ID: r.ID, Reference: tally.GetReference(), WithPublicWrites: true}); err != nil {
 			return nil, err
 		}
 	}
@@ -43,11 +43,11 @@ func (r *operationRun) tryFirstWrite(ctx context.Context) (*committee.Certificat
 	return certificate, err
 }
 
-// checkNoDenials returns errNeedsLookup unless a quorum votes without calling the blob abandoned. It precedes the transfer
-// of a private upload, because a shard that lacks a failed write's public record accepts pairs that could revive it.
+// checkNoDenials returns errNeedsLookup unless a quorum votes without a denial or evidence of a failed public write. It precedes
+// the transfer of a private upload, because a shard that lacks that write's record accepts pairs that could revive it.
 func (u *Uploader) checkNoDenials(ctx context.Context, request wire.LookupRequest) error {
 	tally, err := u.lookUpReference(ctx, request, nil, hasQuorumWithUndecided)
-	if err == nil && (!tally.HasQuorum() || !tally.Abandoned.IsEmpty()) {
+	if err == nil && (!tally.HasQuorum() || !tally.Abandoned.IsEmpty() || mayHaveFailedPublicWrite(tally) || hasPublicReservation(tally)) {
 		return errNeedsLookup
 	}
 	return err

@@ -22,6 +22,8 @@ type operation struct {
 	isLikelyFirst bool
 	// isReadOnly means that the records of the operation change neither the visibility nor the expiry.
 	isReadOnly bool
+	// withPublicWrites is wire.LookupRequest.WithPublicWrites.
+	withPublicWrites bool
 	// initialMinRank is the lowest rank that the record may have.
 	initialMinRank blob.Rank
 	// audience, if set, makes the votes say whether that owner can read the blob.

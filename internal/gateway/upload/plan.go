@@ -48,6 +48,8 @@ type plan struct {
 	// the monotonic clock, or zero. The record is not signed after it.
 	precondition         *blob.Record
 	preconditionDeadline time.Time
+	// replacesPublicReservation means that the record is not public, and hasPublicReservation held for its lookup.
+	replacesPublicReservation bool
 	// ignoresRetiredBounds is set after maxRetiredBoundLookupCount lookups.
 	ignoresRetiredBounds bool
 	// held is the shards whose pairs the first phase verifies instead of sending them.
@@ -100,6 +102,7 @@ func (p *plan) chooseGeneration(id blob.ID, tally *wire.Tally, minRank blob.Rank
 			p.record.MetadataHash = highest.MetadataHash // Votes have no blob.AbsenceFilter without a reservation.
 		}
 	}
+	p.replacesPublicReservation = p.kind != blob.KindPublic && hasPublicReservation(tally)
 	isLive := p.highest != nil && p.highest.IsLive(tally.GetNodeTime())
 	if p.kind == blob.KindTombstone {
 		p.changesState = isLive || reference == blob.AllReferences && p.current == nil
@@ -163,6 +166,8 @@ func (p *plan) needsReservation(reservation *blob.Record) bool {
 	// A base replaces the failed write of an earlier era without a revocation. Only a reservation keeps that write from getting a
 	// lease meanwhile, which could outlast an expiry of this record.
 	isUnreserved := rank == 0 || rank == rank.GetEra().GetBase() && p.ttl != nil && *p.ttl == blob.NoTTL
+	// A private upload must learn of a failed public one, which has no intent; see deleteAbandonedRecords.
+	isUnreserved = isUnreserved && (p.content == nil || p.record.Reference.IsLegacy())
 	isStarted := isUnreserved || p.current != nil
 	return !isStarted && (reservation == nil || reservation.GetBound(p.record.ID, p.record.Reference) != rank)
 }
@@ -171,6 +176,9 @@ func (p *plan) needsReservation(reservation *blob.Record) bool {
 func (u *Uploader) signReservation(p plan, earlierCount int) *blob.Record {
 	reservation := blob.NewReservation(p.record.ID, p.record.Reference, p.record.GetRank())
 	reservation.MediaType = uint8(min(earlierCount, maxTimeoutExponent)) // See getReservationTimeout.
+	if p.replacesPublicReservation && reservation.IsReservation {
+		reservation.Size = blob.ReplacingReservationSize
+	}
 	return new(reservation.Sign(u.config.WriterKey))
 }
 

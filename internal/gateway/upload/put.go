@@ -113,8 +113,10 @@ func (u *Uploader) storeContent(
 	)
 	put := operation{
 		Target: request.Target, needsContent: true, onWait: releaseFollowers,
-		isLikelyFirst:   releaseFollowers != nil && content.Layout.Size <= maxFirstWriteSize,
-		isIndependentOf: func(_ []blob.Record, tally *wire.Tally) bool { return !request.hasConflict(tally) },
+		// A request that names a reservation repeats one that has passed this check. Another tombstone could void that reservation.
+		withPublicWrites: request.isPrivate() && request.NamedReservationCount == 0,
+		isLikelyFirst:    releaseFollowers != nil && content.Layout.Size <= maxFirstWriteSize,
+		isIndependentOf:  func(_ []blob.Record, tally *wire.Tally) bool { return !request.hasConflict(tally) },
 		// The first quorum to vote need not be the one that holds the pairs.
 		isDecided: func(tally *wire.Tally) bool {
 			if !request.isDecided(tally) {
@@ -126,7 +128,8 @@ func (u *Uploader) storeContent(
 		},
 		makePlan: func(tally *wire.Tally) (plan, error) {
 			// The first quorum to vote may have few of the denials.
-			mayBecomePublic := request.isPrivate() && !tally.Abandoned.IsEmpty() && tally.Held.Count() < params.GetDecodeThreshold()
+			mayBecomePublic := request.isPrivate() &&
+				(!tally.Abandoned.IsEmpty() && tally.Held.Count() < params.GetDecodeThreshold() || mayHaveFailedPublicWrite(tally))
 			if !isAbandonmentHandled && (mayBecomePublic || tally.Abandoned.Count() >= params.GetDecodeThreshold()) {
 				return plan{}, errAbandoned
 			}
