@@ -176,7 +176,7 @@ func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbea
 	// leader, with a store of its own, could have its reservation overwritten unnoticed.
 	isCheckpointKnown := poll.Collected != nil || s.isCollected && poll.CheckpointHash == s.checkpointHash ||
 		h.mergedCheckpoints[poll.CheckpointHash] || slices.Contains([]blob.Hash{{}, h.current.checkpointHash, s.sentCheckpointHash}, poll.CheckpointHash)
-	isAhead := poll.Epoch > h.current.getEpoch() || poll.PolicyVersion > h.current.policy.Version
+	isAhead := poll.Epoch > h.current.getEpoch() || h.hasUnmergedPolicyLocked(poll)
 	s.pollSequence, s.isDisconnected, s.isCollected = poll.Sequence, false, isCheckpointKnown && !isAhead
 	s.epoch, s.policyVersion, s.checkpointHash = poll.Epoch, poll.PolicyVersion, poll.CheckpointHash
 	switch s.acceptedPartitions = poll.AcceptedPartitions; poll.CheckpointHash {
@@ -198,13 +198,25 @@ func (h *heartbeatHandler) recordPollLocked(s *session, poll membership.Heartbea
 	return nil
 }
 
+// hasUnmergedPolicyLocked reports whether the leader must collect the policy of poll; see stateEditor.mergePolicy.
+func (h *heartbeatHandler) hasUnmergedPolicyLocked(poll membership.Heartbeat) bool {
+	own := &h.current.policy
+	if h.current.isRecovered {
+		return poll.PolicyVersion > own.Version
+	}
+	return poll.PolicyVersion > own.Version && !h.deferredPolicyVersions[poll.PolicyVersion] ||
+		membership.IsFromLaterLeader(poll.PolicyRecoveryRevision, own.RecoveryRevision)
+}
+
 // buildReplyLocked returns what the sender of poll lacks. The acceptance is not yet signed.
 func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll membership.Heartbeat) (membership.HeartbeatReply, *membership.Acceptance) {
 	var reply membership.HeartbeatReply
 	current, node := h.current, committee.NodeID(peer.ID)
 	reply.IsRecovering = !current.isRecovered
-	if !s.isCollected {
-		reply.Collect = &membership.CollectRequest{Epoch: current.getEpoch(), PolicyVersion: current.policy.Version}
+	if !s.isCollected || current.isRecovered && h.deferredPolicyVersions[poll.PolicyVersion] && h.hasUnmergedPolicyLocked(poll) {
+		reply.Collect = &membership.CollectRequest{
+			Epoch: current.getEpoch(), PolicyVersion: current.policy.Version, PolicyRecoveryRevision: current.policy.RecoveryRevision,
+		}
 		return reply, nil
 	}
 	isGateway := peer.Role == identity.RoleGateway

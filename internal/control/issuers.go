@@ -1,7 +1,9 @@
 package control
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -31,17 +33,40 @@ func addIssuer(policy *membership.Policy, issuer membership.Issuer, current *com
 		return newInvalidError("%v", err)
 	}
 	issuer.PublicKey = key.EncodePEM()
+	revoked := getRevokedIssuers(*policy)
 	switch known, isKnown := policy.Issuers[issuer.Name]; {
 	case isKnown && known.HasSameRights(issuer):
 		return nil
 	case isKnown:
 		return newInvalidError("an issuer named %q exists, with another key or owner", issuer.Name)
-	case slices.Contains(policy.RevokedIssuers, issuer.GetFingerprint()):
+	case slices.Contains(revoked, issuer.GetFingerprint()):
 		return newInvalidError("issuer %q was revoked with this key, and its tokens would be valid again: use another name or key", issuer.Name)
-	case len(policy.Issuers) >= MaxIssuerCount || len(policy.RevokedIssuers) >= maxRevokedIssuerCount:
+	case len(listIssuers(*policy)) >= MaxIssuerCount || len(revoked) >= maxRevokedIssuerCount:
 		return newInvalidError("the limits are %d issuers and %d revoked ones", MaxIssuerCount, maxRevokedIssuerCount)
 	}
 	allocateMap(&policy.Issuers)
 	policy.Issuers[issuer.Name] = issuer
 	return nil
+}
+
+// listIssuers returns the issuers of policy that are not revoked, ordered by name.
+func listIssuers(policy membership.Policy) []membership.Issuer {
+	issuers := slices.SortedFunc(maps.Values(policy.Issuers), func(a, b membership.Issuer) int { return strings.Compare(a.Name, b.Name) })
+	return slices.DeleteFunc(issuers, func(issuer membership.Issuer) bool { return issuer.Name == membership.RevokedIssuersName })
+}
+
+// getRevokedIssuers returns the fingerprints of the revoked issuers of policy.
+func getRevokedIssuers(policy membership.Policy) []string {
+	return strings.Fields(policy.Issuers[membership.RevokedIssuersName].PublicKey)
+}
+
+// setRevokedIssuers stores fingerprints, unless it is empty, in the Issuers of policy, which must not be shared.
+func setRevokedIssuers(policy *membership.Policy, fingerprints []string) {
+	if len(fingerprints) > 0 {
+		allocateMap(&policy.Issuers)
+		slices.Sort(fingerprints)
+		policy.Issuers[membership.RevokedIssuersName] = membership.Issuer{
+			Name: membership.RevokedIssuersName, PublicKey: strings.Join(slices.Compact(fingerprints), " "),
+		}
+	}
 }

@@ -8,11 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
-	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/control/planner"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/membership/reachability"
@@ -203,28 +201,6 @@ func TestConversionDuringADrainCountsTheAwaitedSlots(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		_, err := retryCall(c, (*Controller).ChangeLayout, LayoutChange{Layout: membership.LayoutFull})
 		require.ErrorIs(t, err, ErrInvalid)
-	})
-}
-
-func TestIssuerStaysRevokedAfterAPolicyChangeOfAFormat3Leader(t *testing.T) {
-	knownbug.ExpectFailure(t, 7730)
-	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
-		addition := PolicyChange{AddIssuer: &membership.Issuer{Name: "shop", PublicKey: issuerKey}}
-		c.changePolicy(addition)
-		c.changePolicy(PolicyChange{RevokeIssuers: []string{"shop"}})
-
-		// A leader of d74b435e signs the next version without the field that it does not know.
-		stored, store := c.getSnapshot(), &controltest.MemoryStore{}
-		documents, policy := stored.documents, stored.policy
-		policy.Version, policy.RevokedIssuers = policy.Version+1, nil
-		documents.Policy = membership.SignDocument(testClusterKey, policy)
-		_, err := store.CompareAndSwap(t.Context(), 0, codec.Marshal(documents))
-		require.NoError(t, err)
-		c.restartController(store)
-		c.waitForHandover()
-
-		_, err = retryCall(c, (*Controller).ChangePolicy, addition)
-		require.ErrorContains(t, err, "was revoked with this key")
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/control/controltest"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -53,10 +52,31 @@ func TestReturningPolicyFromAFastClockUndoesNoRestriction(t *testing.T) {
 }
 
 func TestPolicyFromAFastClockUndoesNoRestrictionDuringARecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, 7503)
 	requireRestrictionsOutlastFuturePolicy(t, func(c *testCluster) {
 		c.stopNodes(getNodeIDs(1, 4))
 		c.restartController(c.store)
 		c.startNodes(getNodeIDs(0, 4))
+	})
+}
+
+// The leader has no policy of its own, and collects that of the fast clock first.
+func TestPolicyFromAFastClockUndoesNoRestrictionDuringARecoveryFromTheNodes(t *testing.T) {
+	requireRestrictionsOutlastFuturePolicy(t, func(c *testCluster) {
+		c.stopNodes(getNodeIDs(1, 4))
+		c.restartController(&controltest.MemoryStore{})
+		c.startNodes(getNodeIDs(0, 1))
+		time.Sleep(10 * time.Second)
+		c.startNodes(getNodeIDs(1, 4))
+	})
+}
+
+// The recovery needs the node that has the policy of the fast clock.
+func TestPolicyFromAFastClockDelaysNoRecovery(t *testing.T) {
+	requireRestrictionsOutlastFuturePolicy(t, func(c *testCluster) {
+		c.stopNodes(getNodeIDs(1, 4))
+		c.restartController(c.store)
+		c.startNodes(getNodeIDs(0, 3))
+		requireCall(c, (*Controller).ChangePolicy, PolicyChange{Unblock: []blob.ID{{9}}}) // It waits for the recovery.
+		c.startNodes(getNodeIDs(3, 4))
 	})
 }

@@ -40,6 +40,8 @@ type leaderState struct {
 	// mergedCheckpoints has the hashes of up to maxMergedCheckpointCount checkpoints that agents have sent. Most nodes hold one of a few,
 	// which would otherwise be collected and merged once per node. The mutex guards it.
 	mergedCheckpoints map[blob.Hash]bool
+	// deferredPolicyVersions has the signed policies that stateEditor.mergePolicy has left for after the recovery.
+	deferredPolicyVersions map[uint64]bool
 	// mergeSemaphore serialises mergeDocuments.
 	mergeSemaphore chan struct{}
 }
@@ -143,6 +145,10 @@ func (l *leaderState) mergeDocuments(documents membership.Documents) error {
 	if err == nil && len(l.mergedCheckpoints) < maxMergedCheckpointCount {
 		l.mergedCheckpoints[hash] = true
 	}
+	if err == nil && other.policy.Version > l.current.policy.Version {
+		allocateMap(&l.deferredPolicyVersions)
+		l.deferredPolicyVersions[other.policy.Version] = true
+	}
 	return err
 }
 
@@ -158,7 +164,7 @@ func (l *leaderState) finishRecovery() error {
 			return nil
 		}
 		// The new revision that this causes also fences the previous leader's next write.
-		next.isRecovered = true
+		next.isRecovered, next.recoveryRevision = true, next.revision+1
 		if next.committee == nil {
 			next.GenesisID = rand.Uint64() | 1
 		}
@@ -172,7 +178,9 @@ func (l *leaderState) finishRecovery() error {
 		}
 		if next.documents.Policy == nil {
 			genesis := l.config.Genesis
-			next.setPolicy(membership.Policy{Version: 1, Tokens: genesis.Tokens, Edges: genesis.Edges, Layout: genesis.Layout}, l.config.ClusterKey)
+			next.setPolicy(membership.Policy{
+				Version: 1, RecoveryRevision: next.recoveryRevision, Tokens: genesis.Tokens, Edges: genesis.Edges, Layout: genesis.Layout,
+			}, l.config.ClusterKey)
 		}
 		l.editor.finishRestrictions(next)
 		l.editor.recordControllerSet(next)

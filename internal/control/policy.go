@@ -116,7 +116,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	}
 	listing.PendingRevocations = slices.Sorted(maps.Keys(changed.Restrictions.RevokedTokens))
 	listing.PendingIssuerRevocations = slices.Sorted(maps.Keys(changed.Restrictions.RevokedIssuers))
-	listing.Issuers = slices.SortedFunc(maps.Values(policy.Issuers), func(a, b membership.Issuer) int { return strings.Compare(a.Name, b.Name) })
+	listing.Issuers = listIssuers(policy)
 	for _, token := range policy.Tokens {
 		listing.Tokens = append(listing.Tokens, token.ApplyDefaults())
 	}
@@ -191,8 +191,8 @@ func copyWithEdits(policy membership.Policy, change PolicyChange) membership.Pol
 	})
 	policy.Issuers = maps.Clone(policy.Issuers)
 	for _, name := range change.RevokeIssuers {
-		if issuer, isKnown := policy.Issuers[name]; isKnown {
-			policy.RevokedIssuers = append(slices.Clip(policy.RevokedIssuers), issuer.GetFingerprint())
+		if issuer, isKnown := policy.Issuers[name]; isKnown && name != membership.RevokedIssuersName {
+			setRevokedIssuers(&policy, append(getRevokedIssuers(policy), issuer.GetFingerprint()))
 			delete(policy.Issuers, name)
 		}
 	}

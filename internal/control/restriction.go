@@ -113,7 +113,18 @@ func (e *stateEditor) mergeRestrictions(next *snapshot, other restrictions) {
 	}
 }
 
-// adoptPolicy replaces the policy of next with that of other, which has a higher version. A leader that has recovered holds every
+// mergePolicy merges the policy of other into next. Before its recovery, a leader cannot sign a merge, which might outrank a
+// policy that it has yet to collect. So it keeps the policy of the latest leader, and collects a higher version again afterwards.
+func (e *stateEditor) mergePolicy(next, other *snapshot) {
+	ownRevision, otherRevision := next.policy.RecoveryRevision, other.policy.RecoveryRevision
+	switch {
+	case !next.isRecovered && membership.IsFromLaterLeader(ownRevision, otherRevision):
+	case other.policy.Version > next.policy.Version, !next.isRecovered && membership.IsFromLaterLeader(otherRevision, ownRevision):
+		e.adoptPolicy(next, other)
+	}
+}
+
+// adoptPolicy replaces the policy of next with that of other, which follows it or has a higher version. A leader that has recovered holds every
 // change that a quorum has stored, and other may precede those changes if its signer's clock was ahead. So other can only remove access.
 func (e *stateEditor) adoptPolicy(next, other *snapshot) {
 	own, merged := next.policy, other.policy
@@ -127,8 +138,9 @@ func (e *stateEditor) adoptPolicy(next, other *snapshot) {
 		return !isKnown
 	})
 	maps.DeleteFunc(merged.Issuers, func(name string, issuer membership.Issuer) bool { return !issuer.HasSameRights(own.Issuers[name]) })
-	merged.RevokedIssuers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(merged.RevokedIssuers, own.RevokedIssuers))))
-	if !areRulesEqual(merged, other.policy) || len(merged.RevokedIssuers) != len(other.policy.RevokedIssuers) {
+	setRevokedIssuers(&merged, slices.Concat(getRevokedIssuers(other.policy), getRevokedIssuers(own)))
+	merged.RecoveryRevision = max(merged.RecoveryRevision, own.RecoveryRevision)
+	if !areRulesEqual(merged, other.policy) || merged.RecoveryRevision != other.policy.RecoveryRevision {
 		e.replacePolicy(next, merged)
 	}
 }

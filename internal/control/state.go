@@ -155,6 +155,8 @@ type snapshot struct {
 	genesis Genesis
 	// isRecovered means that this leader has merged what a quorum of nodes holds. It is not stored either.
 	isRecovered bool
+	// recoveryRevision is the revision of that recovery, for Policy.RecoveryRevision. It is not stored either.
+	recoveryRevision uint64
 	// sequence numbers the snapshots of one term, from 1. It is not stored either.
 	sequence uint64
 }

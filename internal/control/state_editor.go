@@ -16,6 +16,7 @@ func (e *stateEditor) getUnixMilli() uint64 { return uint64(max(0, e.config.Now(
 func (e *stateEditor) replacePolicy(next *snapshot, policy membership.Policy) {
 	// The clock keeps a rolled-back controller from reusing a version that only an absent gateway holds.
 	policy.Version = max(e.getNextVersion(next.policy.Version), next.Restrictions.UnixMilli)
+	policy.RecoveryRevision = max(policy.RecoveryRevision, next.recoveryRevision)
 	next.setPolicy(policy, e.config.ClusterKey)
 }
 
@@ -49,6 +50,7 @@ func (e *stateEditor) recordControllerSet(next *snapshot) {
 // or policy replaces it only with a higher number, and the controllers would take a higher one for the later.
 func (e *stateEditor) outrankLostState(next *snapshot) {
 	next.revision = max(next.revision, 1000*e.getUnixMilli())
+	next.recoveryRevision = next.revision
 	e.replacePolicy(next, next.policy)
 }
 
@@ -88,9 +90,7 @@ func (e *stateEditor) mergeSnapshot(next, other *snapshot, checkpointEpoch uint6
 		forgetRevokedCounters(next.StoreCounters, next.getEpoch(), other.committee)
 		next.setCommittee(other.committee)
 	}
-	if other.policy.Version > next.policy.Version {
-		e.adoptPolicy(next, other)
-	}
+	e.mergePolicy(next, other)
 	e.mergeRestrictions(next, other.Restrictions)
 	if other.reservedEpoch < next.getSkipEpoch() {
 		next.mergeAdmins(next.policy.Admins)

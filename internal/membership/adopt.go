@@ -112,6 +112,6 @@ func (a *Agent) adoptPolicy(update []byte, persist persistFunc) error {
 	if err := persist(policyFile, signed); err != nil {
 		return err
 	}
-	a.persistedPolicyVersion, a.documents.Policy = next.Version, signed
+	a.persistedPolicyVersion, a.persistedRecoveryRevision, a.documents.Policy = next.Version, next.RecoveryRevision, signed
 	return nil
 }

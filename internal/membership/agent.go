@@ -94,7 +94,8 @@ type Agent struct {
 	checkpoint   Checkpoint
 	routingState RoutingState
 
-	persistedPolicyVersion uint64
+	persistedPolicyVersion    uint64
+	persistedRecoveryRevision uint64
 }
 
 // NewAgent loads the persisted documents. It treats a damaged one as absent, like a lost disk.

@@ -222,6 +222,7 @@ func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
 		RoutingStateVersion: a.routingState.Version,
 		PolicyID:            a.policy.Load().history.GetID(),
 	}
+	heartbeat.PolicyRecoveryRevision = a.persistedRecoveryRevision
 	if a.documents.Checkpoint != nil {
 		heartbeat.CheckpointHash = blob.Sum(a.documents.Checkpoint)
 	}
@@ -233,7 +234,7 @@ func (a *Agent) describeDocuments(collect *CollectRequest) Heartbeat {
 		if heartbeat.Epoch > collect.Epoch {
 			heartbeat.Collected.Committee = a.documents.Committee
 		}
-		if heartbeat.PolicyVersion > collect.PolicyVersion {
+		if heartbeat.PolicyVersion > collect.PolicyVersion || IsFromLaterLeader(heartbeat.PolicyRecoveryRevision, collect.PolicyRecoveryRevision) {
 			heartbeat.Collected.Policy = a.documents.Policy
 		}
 	}

@@ -2,7 +2,7 @@ package membership
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
+	"encoding/base64"
 	"errors"
 	"time"
 
@@ -11,6 +11,10 @@ import (
 
 // ErrUnknownIssuer means that the policy has no issuer with the given name.
 var ErrUnknownIssuer = errors.New("the issuer is unknown or revoked")
+
+// RevokedIssuersName is not a valid name. Its entry in Policy.Issuers has, as its PublicKey, the sorted Issuer.GetFingerprint of every
+// revoked issuer, separated by spaces. Every leader of format 3 preserves that entry, whereas it drops a field that it does not know.
+const RevokedIssuersName = "(revoked)"
 
 // Issuer is a key with which an application signs tokens.
 type Issuer struct {
@@ -28,9 +32,9 @@ func (i Issuer) HasSameRights(other Issuer) bool {
 }
 
 // GetFingerprint identifies the name and the key, which together decide whether a token is the issuer's.
-func (i Issuer) GetFingerprint() uint64 {
+func (i Issuer) GetFingerprint() string {
 	hash := sha256.Sum256([]byte(i.Name + "\x00" + i.PublicKey))
-	return binary.BigEndian.Uint64(hash[:])
+	return base64.RawStdEncoding.EncodeToString(hash[:8])
 }
 
 // FindIssuer returns the issuer of that name, ErrUnknownIssuer or ErrNoPolicy. It takes no lock.
@@ -39,7 +43,7 @@ func (a *Agent) FindIssuer(name string) (Issuer, error) {
 		return Issuer{}, ErrNoPolicy
 	}
 	issuer, isKnown := a.policy.Load().Issuers[name]
-	if !isKnown {
+	if !isKnown || name == RevokedIssuersName {
 		return Issuer{}, ErrUnknownIssuer
 	}
 	return issuer, nil

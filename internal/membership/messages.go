@@ -101,6 +101,8 @@ type Heartbeat struct {
 	FaultReports        []FaultReport          `cbor:"10,keyasint,omitempty"`
 	// PolicyID lets the reply's Documents.Policy be a result of PolicyHistory.GetUpdate.
 	PolicyID PolicyID `cbor:"125,keyasint,omitempty"`
+	// PolicyRecoveryRevision is the Policy.RecoveryRevision of PolicyVersion.
+	PolicyRecoveryRevision uint64 `cbor:"240,keyasint,omitempty"`
 	// NeedsPolicyConfirmation, in a heartbeat that is no poll, requests HeartbeatReply.ConfirmedPolicyVersion.
 	NeedsPolicyConfirmation bool `cbor:"126,keyasint,omitempty"`
 	// Collected answers the CollectRequest of the previous reply.
@@ -145,6 +147,8 @@ func (d Documents) IsBackup() bool {
 type CollectRequest struct {
 	Epoch         uint64 `cbor:"1,keyasint,omitempty"`
 	PolicyVersion uint64 `cbor:"2,keyasint,omitempty"`
+	// PolicyRecoveryRevision also asks for a policy with a lower version, if that IsFromLaterLeader.
+	PolicyRecoveryRevision uint64 `cbor:"240,keyasint,omitempty"`
 }
 
 // HeartbeatReply carries what the agent lacks.

@@ -22,14 +22,14 @@ var (
 type Policy struct {
 	Version   uint64    `cbor:"1,keyasint"`
 	Blocklist Blocklist `cbor:"2,keyasint,omitzero"`
+	// RecoveryRevision is the checkpoint revision at which the signer recovered, or 0 if that is unknown; see IsFromLaterLeader.
+	RecoveryRevision uint64 `cbor:"240,keyasint,omitempty"`
 	// Tokens are keyed by HashToken. The secrets are stored nowhere.
 	Tokens map[blob.Hash]Token `cbor:"3,keyasint,omitempty"`
 	// Edges holds the enrolled edges by ID, from format 3 on.
 	Edges map[string]Edge `cbor:"35,keyasint,omitempty"`
-	// Issuers holds the keys of signed tokens by name, from format 3 on.
+	// Issuers holds the keys of signed tokens by name, from format 3 on, and the entry RevokedIssuersName.
 	Issuers map[string]Issuer `cbor:"70,keyasint,omitempty"`
-	// RevokedIssuers holds the Issuer.GetFingerprint of every revoked issuer. It only grows.
-	RevokedIssuers []uint64 `cbor:"71,keyasint,omitempty"`
 	// Layout may be LayoutLean from format 3 on.
 	Layout StorageLayout `cbor:"95,keyasint,omitempty"`
 	// HasLayoutChanged means that pairs may have been stored in another layout.
@@ -40,6 +40,12 @@ type Policy struct {
 	Admins AdminList `cbor:"30,keyasint,omitempty"`
 	// Prewarms holds the blobs that the caches keep, from format 3 on. Some may have ended.
 	Prewarms map[blob.ID]Prewarm `cbor:"75,keyasint,omitempty"`
+}
+
+// IsFromLaterLeader reports whether a policy with recoveryRevision follows one with otherRevision, whatever their versions. Its
+// signer has recovered every change that a quorum had stored, whereas a version may come from a clock that was ahead.
+func IsFromLaterLeader(recoveryRevision, otherRevision uint64) bool {
+	return otherRevision != 0 && recoveryRevision > otherRevision
 }
 
 // ControllerSet names the controllers that have replaced all those with a lower Version.
