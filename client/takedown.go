@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -16,6 +17,9 @@ import (
 
 // takedownConcurrency is the number of references that DeleteOwnerReferences deletes at once.
 const takedownConcurrency = 8
+
+// manifestPrefixSize is how much of a blob a takedown reads before it decides to parse it as a manifest.
+const manifestPrefixSize = 64
 
 // ListBlobReferences returns every owner's unexpired references to id, ordered by owner and name. The token needs the
 // right to delete all. The reference of a blob that was stored in format 1 has the empty owner.
@@ -36,7 +40,7 @@ func (c *Client) ListBlobReferences(ctx context.Context, id ID) ([]ListedReferen
 }
 
 // DeleteOwnerReferences deletes the references that owner has to id at the time of the call, and returns them. Those of
-// other owners stay. If one is that of a site, it first deletes the owner's references of that site to its files; see DeleteAll.
+// other owners stay. If id is a site, it first deletes the owner's references of that site to its files; see DeleteAll.
 // The token needs the right to delete all. After an error, some references may remain.
 func (c *Client) DeleteOwnerReferences(ctx context.Context, id ID, owner string) ([]ListedReference, error) {
 	references, err := c.ListBlobReferences(ctx, id)
@@ -45,7 +49,7 @@ func (c *Client) DeleteOwnerReferences(ctx context.Context, id ID, owner string)
 	}
 	// One that is not live may be the result of a failed deletion, which this one completes.
 	references = slices.DeleteFunc(references, func(listed ListedReference) bool { return listed.Owner != owner })
-	err = c.takeDownBlob(ctx, id, references, func() error {
+	err = c.takeDownBlob(ctx, id, &owner, references, func() error {
 		return runConcurrently(ctx, len(references), takedownConcurrency, func(ctx context.Context, index int) error {
 			return c.deleteListedReference(ctx, id, references[index])
 		})
@@ -71,24 +75,26 @@ func (c *Client) DeleteAll(ctx context.Context, id ID) error {
 	if err != nil {
 		return err
 	}
-	err = c.takeDownBlob(ctx, id, references, func() error { return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{}) })
+	err = c.takeDownBlob(ctx, id, nil, references, func() error { return c.sendDeletion(ctx, id, url.Values{"all": {"true"}}, options{}) })
 	if err == nil && len(references) == 0 {
 		return fmt.Errorf("%w: %s is already deleted or expired; if it was a site, its files may remain", ErrNotFound, id)
 	}
 	return err
 }
 
-// takeDownBlob deletes the files of the sites among references, which are those of id, and then calls deleteReferences.
-func (c *Client) takeDownBlob(ctx context.Context, id ID, references []ListedReference, deleteReferences func() error) error {
-	siteReferences := slices.DeleteFunc(slices.Clone(references), func(listed ListedReference) bool {
-		return listed.Reference != site.GetReferenceName(id)
-	})
-	if len(siteReferences) == 0 {
+// takeDownBlob calls deleteReferences, which deletes references, those of id that owner has, or everybody if owner is nil. If id is a
+// manifest, it first deletes the same owners' references of that site to its files. A site is served under any reference to its manifest.
+func (c *Client) takeDownBlob(ctx context.Context, id ID, owner *string, references []ListedReference, deleteReferences func() error) error {
+	isOtherReference := func(listed ListedReference) bool {
+		return listed.Reference != site.GetReferenceName(id) || owner != nil && listed.Owner != *owner
+	}
+	siteReferences := slices.DeleteFunc(slices.Clone(references), isOtherReference)
+	if len(siteReferences) == 0 && (len(references) == 0 || !c.mayBeManifest(ctx, references[0])) {
 		return deleteReferences()
 	}
 	manifest, err := c.GetManifest(ctx, id)
 	switch {
-	case errors.Is(err, ErrInvalidManifest): // The blob has a site's reference name, but lists no files.
+	case errors.Is(err, ErrInvalidManifest):
 		return deleteReferences()
 	case errors.Is(err, ErrNotFound) && !slices.ContainsFunc(siteReferences, isLiveAndPublic):
 		// The caller can never read this manifest, so keeping it would only keep the site's signed URLs working.
@@ -96,13 +102,40 @@ func (c *Client) takeDownBlob(ctx context.Context, id ID, references []ListedRef
 	case err != nil:
 		return wrapManifestError(id, err)
 	}
-	for _, listed := range siteReferences {
-		err := visitManifestBlobs(ctx, manifest, nil, func(ctx context.Context, fileID ID) error { return c.deleteListedReference(ctx, fileID, listed) })
+	err = visitManifestBlobs(ctx, manifest, nil, func(ctx context.Context, fileID ID) error {
+		fileReferences, err := c.ListBlobReferences(ctx, fileID)
 		if err != nil {
 			return err
 		}
+		// The listing may omit the reference of a failed write, which a deletion cancels.
+		deletedOwners := map[string]bool{}
+		for _, listed := range slices.Concat(siteReferences, slices.DeleteFunc(fileReferences, isOtherReference)) {
+			if err == nil && !deletedOwners[listed.Owner] {
+				deletedOwners[listed.Owner], err = true, c.deleteListedReference(ctx, fileID, listed)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return deleteReferences()
+}
+
+// mayBeManifest reports whether the blob of listed has the size and the first bytes of a manifest. It is false for a blob that the
+// caller cannot read, since a private, blocked or lost one must stay deletable.
+func (c *Client) mayBeManifest(ctx context.Context, listed ListedReference) bool {
+	if listed.Size == 0 || site.CheckManifestSize(listed.Size) != nil {
+		return false
+	}
+	reader, err := c.OpenRange(ctx, listed.ID, 0, min(listed.Size, manifestPrefixSize))
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	prefix, err := io.ReadAll(reader)
+	prefix = bytes.TrimSpace(prefix)
+	return err == nil && (len(prefix) == 0 || prefix[0] == '{')
 }
 
 func isLiveAndPublic(listed ListedReference) bool {
