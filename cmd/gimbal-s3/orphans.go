@@ -20,9 +20,18 @@ func (listOrphansCommand) Run(ctx context.Context, g *globals) error {
 		return err
 	}
 	defer source.Close()
+	// An orphan that is being moved has two references, and no line shows a name.
+	isPrinted := map[catalog.Reference]bool{}
 	return source.VisitOrphans(ctx, func(page []catalog.Reference) (err error) {
 		for index := 0; index < len(page) && err == nil; index++ {
-			_, err = fmt.Printf("%s  %q\n", page[index].BlobID, page[index].Owner)
+			orphan := page[index]
+			if replaced, isRetained := orphan.GetReplacedReference(); isRetained {
+				orphan = replaced
+			}
+			if !isPrinted[orphan] {
+				isPrinted[orphan] = true
+				_, err = fmt.Printf("%s  %q\n", orphan.BlobID, orphan.Owner)
+			}
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/versity/versitygw/auth"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -18,7 +20,7 @@ import (
 //
 //  1. The cluster gets the object's retention reference, which is private and has no expiry.
 //  2. Once the client is confirmed to be waiting, one transaction writes the row, the garbage and the outbox.
-//  3. The cluster gets the key's outbox entries. Only then may the write succeed.
+//  3. The cluster gets the key's outbox entries, and the moves of its earlier content. Only then may the write succeed.
 //
 // A crash after step 1 leaves a private reference, which prune finds. After step 2, any instance finishes the write.
 
@@ -63,11 +65,12 @@ func parseInvocation(id, fields string) catalog.Invocation {
 
 // committer runs the steps of a write.
 type committer struct {
-	ctx      context.Context
-	catalog  *catalog.Catalog
-	accounts *accounts
-	gateways *gateways
-	outbox   *refsync.Outbox
+	ctx       context.Context
+	catalog   *catalog.Catalog
+	accounts  *accounts
+	gateways  *gateways
+	outbox    *refsync.Outbox
+	collector *refsync.Collector
 }
 
 // checkCurrentObject refuses a write before it stores anything. The commit checks again. check may be nil.
@@ -112,12 +115,23 @@ func (c *committer) commitObject(
 
 // finishCommit is step 3.
 func (c *committer) finishCommit(commit catalog.Commit) error {
-	return c.gateways.translateError(c.outbox.ExecuteEntries(c.ctx, commit.Entries))
+	// A failed add of a grant must not keep the earlier content readable.
+	var moves errgroup.Group
+	if len(commit.Moves) > 0 {
+		moves.Go(func() error { return c.collector.ExecuteMoves(c.ctx, commit.Moves) })
+	}
+	err := c.outbox.ExecuteEntries(c.ctx, commit.Entries)
+	return c.gateways.translateError(cmp.Or(err, moves.Wait()))
 }
 
 // finishKey is step 3 for the commits of other requests.
 func (c *committer) finishKey(bucket *catalog.Bucket, key string) error {
-	return c.gateways.translateError(c.outbox.ExecuteKeyEntries(c.ctx, bucket, key))
+	err := c.outbox.ExecuteKeyEntries(c.ctx, bucket, key)
+	var moves []catalog.Reference
+	if err == nil {
+		moves, err = c.catalog.ListMoves(c.ctx, bucket, key)
+	}
+	return c.gateways.translateError(cmp.Or(err, c.collector.ExecuteMoves(c.ctx, moves)))
 }
 
 // checkPublishable refuses to make a blocked or deleted blob public. It ignores other failures, after which a client

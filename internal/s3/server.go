@@ -105,9 +105,10 @@ func newBackend(ctx context.Context, config Config, cluster *gateways, limits me
 	service := cluster.getTokenClient(config.Gateway.Token, false)
 	config.Catalog.SetEraSource(service.GetEra)
 	references := refsync.NewCluster(service)
-	b.committer = &committer{ctx, config.Catalog, b.accounts, cluster, refsync.NewOutbox(config.Catalog, references)}
-	b.completer = &completer{committer: b.committer, spool: b.spool, logger: config.Logger, tasks: &b.tasks}
 	b.migrator, b.collector = refsync.NewMigrator(config.Catalog, references), refsync.NewCollector(config.Catalog, references, config.Retention)
+	b.committer = &committer{ctx, config.Catalog, b.accounts, cluster, refsync.NewOutbox(config.Catalog, references), b.collector}
+	b.committer.outbox.OutdateCopies = restore.NewCopyInvalidator(config.Catalog, service).OutdateCopies
+	b.completer = &completer{committer: b.committer, spool: b.spool, logger: config.Logger, tasks: &b.tasks}
 	b.observer = b.newObserver()
 	return b
 }

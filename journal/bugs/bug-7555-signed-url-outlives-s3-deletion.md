@@ -1,7 +1,12 @@
-# Bug 7555 (open): A signed URL reads a deleted S3 object until its move
+# Bug 7555: A signed URL read a deleted S3 object until its move
 
 - **Found by:** A developer, as the remainder of [bug 7064](bug-7064-signed-url-reads-deleted-s3-object.md). A tester reproduced it.
-- **Symptom:** Directly after DeleteObject's 204, a gateway without a cache answers a signed token with the content.
-- **Cause:** The move to a retained reference and the deletion of the old one run in two background queues, which poll each second. A mass deletion or a stop of all instances delays them.
-- **Fix:** None was tried. The deletion would have to wait for both, as it does for a public object's grant. That adds two writes to the cluster to each deletion and replacement.
-- **Test:** The expected failure `TestS3SignedURLEndsWithTheDeletion`.
+- **Symptom:** Directly after DeleteObject's 204, a gateway without a cache answered a signed token with the content.
+- **Cause:** The move to a retained reference and the deletion of the old one ran in two background queues, which poll each second. A mass deletion or a stop of all instances delayed them.
+- **Fix:** A move names its key, and deletes the old reference itself. Each write executes the moves of its key before it succeeds, like its outbox entries, so a retry waits for those of a failed attempt.
+  It leaves to the collector the moves of a blocked blob, and of the blob that the key still has.
+- **Rejected:** A private grant for each object, beside a retention reference that no signed token can use. It needs no moves and would fix [7942](bug-7942-signed-url-reads-interrupted-s3-write.md), but adds a write to every upload.
+- **Tests:** `TestS3SignedURLEndsWithTheDeletion`, `TestS3SignedURLEndsWithTheReplacement`, `TestS3RepeatedDeletionWaitsForTheEndOfTheSignedURL`.
+- **Cost:** A deletion or replacement waits for two writes to the cluster. So the deletion of a private object now gets 503 while the cluster refuses writes, although it holds by key. An upload of a new key has one more query.
+
+COSTS

@@ -42,6 +42,6 @@ exactly such a catalog, and every request now gets 503. A copy of the script sto
 - **A copy that lacks only the last 10 s before a crash is accepted.** Deleting a private object changes nothing in the cluster for 48 hours, so the cluster is the same whether or not the copy lacks that deletion.
   No check can tell the two apart unless each write also waits for a record in the cluster. That was not built: writes would wait for a second commit, and a private deletion would fail while the cluster does.
   A withdrawal does leave a tombstone, so reads by key now follow it ([bug 7013](../bugs/bug-7013-s3-nearly-current-catalog-serves-withdrawn-object.md)). So does the outbox ([bug 7521](../bugs/bug-7521-s3-snapshot-repeats-publication.md)).
-  A publication that the copy lacks stays in effect ([bug 7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md)).
+  A publication ends the checkpoint first ([bug 7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md)), but a public upload that the copy lacks stays in effect ([bug 7941](../bugs/bug-7941-s3-snapshot-lacks-public-upload.md)).
 - **A deletion that 81d8f49 had only queued** is in no record but the lost catalog, so a restore finds the cluster as if it had never happened.
 - **An object that 81d8f49 wrote after the backup** has a name without a catalog ID. The cluster is the same if another catalog of that release wrote it, and ending it would then delete a live object.

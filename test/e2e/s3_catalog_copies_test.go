@@ -77,8 +77,8 @@ func (s snapshotSetup) crashInstance(t *testing.T, signal syscall.Signal) {
 	s.link.setHandler(s.link.gateway.ServeHTTP)
 }
 
-func (s snapshotSetup) requirePrivateByID(t *testing.T) {
-	waitForStatusCode(t, newGatewayClient(s.Gateways[0].URL, ""), http.MethodGet, "/v1/blobs/"+computeID([]byte("key")), http.StatusNotFound)
+func (s snapshotSetup) requirePrivateByID(t *testing.T, content string) {
+	waitForStatusCode(t, newGatewayClient(s.Gateways[0].URL, ""), http.MethodGet, "/v1/blobs/"+computeID([]byte(content)), http.StatusNotFound)
 }
 
 // Bug 7520.
@@ -104,7 +104,10 @@ func TestS3SnapshotRepeatsNoWithdrawnPublication(t *testing.T) {
 		return r.Method != http.MethodGet && strings.Contains(r.URL.Query().Get("reference"), "/grant-")
 	})
 	var publication sync.WaitGroup
-	publication.Go(func() { assert.NoError(t, s.bucket.setACL("key", "public-read")) })
+	publication.Go(func() { // A change of the ACL would make the copy outdated.
+		_, err := s.bucket.PutObject(t.Context(), &s3.PutObjectInput{Bucket: s.bucket.name, Key: new("key"), Body: strings.NewReader("new"), ACL: "public-read"})
+		assert.NoError(t, err)
+	})
 	anonymous := newAnonymousS3Client(s.server)
 	waitForStatusCode(t, anonymous, http.MethodGet, "/bucket/key", http.StatusOK)
 	copied := s.server.copyWithCatalog(t, s.server.writeUnmarkedCopy(t))
@@ -117,7 +120,7 @@ func TestS3SnapshotRepeatsNoWithdrawnPublication(t *testing.T) {
 	anonymous.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusGone)
 	copied.waitUntilCollected(t)
 	anonymous.sendRequest(t, http.MethodGet, "/bucket/key", nil).requireStatus(t, http.StatusGone)
-	s.requirePrivateByID(t)
+	s.requirePrivateByID(t, "new")
 }
 
 // Bug 7522.
@@ -181,16 +184,40 @@ func TestS3RestoreNeedsARevocationAfterTheTakedownOfAnObject(t *testing.T) {
 	require.Contains(t, output, "unrevoked service tokens")
 }
 
-func TestS3SnapshotWithdrawsAPublicationThatItLacks(t *testing.T) {
+// Bug 7525.
+func TestS3RefusesASnapshotThatLacksAPublication(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7525)
 	s := startSnapshotSetup(t)
 	copied := s.server.copyWithCatalog(t, s.server.writeUnmarkedCopy(t))
+	s.link.setHandler(s.link.gateway.ServeHTTP)
 	require.NoError(t, s.bucket.setACL("key", "public-read"))
+	s.crashInstance(t, syscall.SIGKILL)
+	copied.requireOutdated(t)
+}
+
+// Bug 7525.
+func TestS3PublishesNothingByIDThatASnapshotCannotWithdraw(t *testing.T) {
+	t.Parallel()
+	s := startSnapshotSetup(t)
+	copied := s.server.copyWithCatalog(t, s.server.writeUnmarkedCopy(t))
+	require.Error(t, s.bucket.setACL("key", "public-read"))
 	s.crashInstance(t, syscall.SIGKILL)
 	copied.startProcess(t)
 	require.NoError(t, s.bucket.setACL("key", privateACL))
 	newGatewayClient(s.Gateways[0].URL, "").sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("key")), nil).requireStatus(t, http.StatusNotFound)
+}
+
+func TestS3SnapshotDeletesAPublicUploadThatItLacks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 7941)
+	s := startSnapshotSetup(t)
+	copied := s.server.copyWithCatalog(t, s.server.writeUnmarkedCopy(t))
+	s.bucket.putWithHeaders(t, "key", s3.PutObjectInput{ACL: "public-read"})
+	id := s.bucket.getContentID(t, "key")
+	s.crashInstance(t, syscall.SIGKILL)
+	copied.startProcess(t)
+	require.NoError(t, s.bucket.deleteObject("key"))
+	newGatewayClient(s.Gateways[0].URL, "").sendRequest(t, http.MethodGet, "/v1/blobs/"+id, nil).requireStatus(t, http.StatusNotFound)
 }
 
 func TestS3RefusesACatalogThatCrashedDuringACheckpointBeforeARestore(t *testing.T) {

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +17,7 @@ import (
 // signedURLSetup has the empty bucket b, and a gateway without a cache, which learns of a deletion at once.
 type signedURLSetup struct {
 	cluster *localCluster
+	link    *faultyLink
 	server  *s3Server
 	b       s3Bucket
 	// readContent requests the blob with the content "content", with a signed token.
@@ -25,11 +27,12 @@ type signedURLSetup struct {
 func startSignedURLSetup(t *testing.T) signedURLSetup {
 	skipWithoutPyJWT(t)
 	c := startCluster(t, t.TempDir(), append([]string{"--edges=1", "--cache-bytes=0"}, smallClusterFlags...)...)
-	server := startS3Server(t, c, c.Gateways[0].URL, catalogtest.NewSQLiteLocation(t), "--retention=1h")
+	link := startFaultyLink(t, c)
+	server := startS3Server(t, c, link.url, catalogtest.NewSQLiteLocation(t), "--retention=1h")
 	id := computeID([]byte("content"))
 	token := c.addIssuer(t, "EdDSA").signToken(t, "alice", "read", map[string]any{"blob": id})
 	b := createS3Bucket(t, server.url, server.createKey(t, c.createToken(t, "alice", "--allow-delete")), "bucket", "")
-	return signedURLSetup{c, server, b, func() httpResponse {
+	return signedURLSetup{c, link, server, b, func() httpResponse {
 		return newGatewayClient(c.Gateways[0].URL, token).sendRequest(t, http.MethodGet, "/v1/blobs/"+id, nil)
 	}}
 }
@@ -43,16 +46,59 @@ func (s signedURLSetup) putReadableObject(t *testing.T) {
 
 func TestS3SignedURLEndsWithTheDeletion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7555)
 	s := startSignedURLSetup(t)
 	s.putReadableObject(t)
 	require.NoError(t, s.b.deleteObject("key"))
 	s.readContent().requireStatus(t, http.StatusNotFound)
 }
 
+func TestS3SignedURLEndsWithTheReplacement(t *testing.T) {
+	t.Parallel()
+	s := startSignedURLSetup(t)
+	s.putReadableObject(t)
+	s.putReadableObject(t) // This write leaves the move of the first reference to a later one.
+	require.NoError(t, s.b.putObject("key", []byte("other")))
+	s.readContent().requireStatus(t, http.StatusNotFound)
+}
+
+func TestS3RepeatedDeletionWaitsForTheEndOfTheSignedURL(t *testing.T) {
+	t.Parallel()
+	s := startSignedURLSetup(t)
+	s.putReadableObject(t)
+	s.link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete {
+			http.Error(w, "no quorum", http.StatusServiceUnavailable)
+			return
+		}
+		s.link.gateway.ServeHTTP(w, r)
+	})
+	for range 2 {
+		require.Error(t, s.b.deleteObject("key"))
+	}
+	s.link.setHandler(s.link.gateway.ServeHTTP)
+	waitUntil(t, func(c *assert.CollectT) { require.NoError(c, s.b.deleteObject("key")) })
+	s.readContent().requireStatus(t, http.StatusNotFound)
+}
+
+func TestS3SignedURLDoesNotReadAnInterruptedWrite(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 7942)
+	s := startSignedURLSetup(t)
+	s.link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut {
+			s.link.gateway.ServeHTTP(w, r)
+			return
+		}
+		s.link.gateway.ServeHTTP(httptest.NewRecorder(), r)
+		http.Error(w, "the reply is lost", http.StatusBadGateway)
+	})
+	require.Error(t, s.b.putObject("key", []byte("content")))
+	s.server.waitUntilCollected(t)
+	s.readContent().requireStatus(t, http.StatusNotFound)
+}
+
 func TestS3SignedURLDoesNotReadAnOrphan(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7556)
 	s := startSignedURLSetup(t)
 	backupPath := s.server.writeBackup(t)
 	s.putReadableObject(t)

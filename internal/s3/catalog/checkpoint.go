@@ -81,7 +81,7 @@ func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint, er
 		if entries = nil; rowCount == 0 {
 			return err
 		}
-		if err := t.queueEntry(-1, reference.Name, reference, true); err != nil {
+		if err := t.queueTombstone(-1, reference.Name, reference); err != nil {
 			return err
 		}
 		entries, err = t.listEntries(-1, reference.Name)

@@ -36,6 +36,9 @@ type Write struct {
 type Commit struct {
 	// Entries are all that the key has in the outbox. The caller must execute them before it reports success.
 	Entries []Entry
+	// Moves are the references through which a signed token still reads earlier content of the key. The caller must move them
+	// before it reports success.
+	Moves []Reference
 	// IsSkipped is set if the write changes nothing: an earlier attempt has committed, or a later write has had its effect.
 	IsSkipped bool
 }
@@ -123,10 +126,14 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 		if err = t.replaceObject(bucket, current, next); err == nil && current != nil && next == nil {
 			err = t.saveLastWrite(writeTarget{bucket, key, deletionPart}, ordered.orderedWrite)
 		}
+		current = next
 	} else if next != nil {
 		err = t.queueGarbage(bucket.Name, Reference{next.Reference, next.BlobID, bucket.Owner}, dueNow)
 	}
 	if err != nil {
+		return commit, err
+	}
+	if commit.Moves, err = t.listMoves(bucket.ID, key, current); err != nil {
 		return commit, err
 	}
 	commit.Entries, err = t.listEntries(bucket.ID, key)
@@ -180,7 +187,11 @@ func (t *transaction) replaceObject(bucket *Bucket, current, next *Object) error
 		}
 	}
 	if current != nil && (next == nil || next.Reference != current.Reference) {
-		if err := t.queueGarbage(bucket.Name, Reference{current.Reference, current.BlobID, bucket.Owner}, t.catalog.GetLatestTime()); err != nil {
+		released := Reference{current.Reference, current.BlobID, bucket.Owner}
+		if err := t.queueKeyMove(bucket.ID, current.Key, released); err != nil {
+			return err
+		}
+		if err := t.saveGarbage(bucket.Name, released, t.catalog.GetLatestTime()); err != nil {
 			return err
 		}
 	}
@@ -196,7 +207,8 @@ func (t *transaction) replaceObject(bucket *Bucket, current, next *Object) error
 		next.Grant = t.catalog.newGrantName()
 	}
 	if next.IsPublic {
-		if err := t.queueEntry(bucket.ID, next.Key, Reference{next.Grant, next.BlobID, bucket.Owner}, false); err != nil {
+		isPublication := isPrivate(current) && current.BlobID == next.BlobID
+		if err := t.queueAdd(bucket.ID, next.Key, Reference{next.Grant, next.BlobID, bucket.Owner}, isPublication, keepsGrant); err != nil {
 			return err
 		}
 	}

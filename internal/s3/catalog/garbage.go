@@ -7,15 +7,22 @@ import (
 
 const purgeBatchSize = 10000
 
+// objectIdentityColumns are equal for the two names of a move, whose common end is random.
+const objectIdentityColumns = "substr(reference, length(reference) - 25), blob_id"
+
 // dueNow is the release time of garbage that no retention period keeps.
 var dueNow = time.UnixMilli(0)
 
 func (t *transaction) queueGarbage(bucketName string, reference Reference, releasedAt time.Time) error {
-	if bucketName != "" && releasedAt.After(dueNow) {
+	if releasedAt.After(dueNow) {
 		if err := t.queueMove(reference); err != nil {
 			return err
 		}
 	}
+	return t.saveGarbage(bucketName, reference, releasedAt)
+}
+
+func (t *transaction) saveGarbage(bucketName string, reference Reference, releasedAt time.Time) error {
 	return t.runStatement("INSERT INTO garbage VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
 		append(reference.getColumns(), bucketName, releasedAt)...)
 }
@@ -55,9 +62,8 @@ func (c *Catalog) DeleteGarbage(ctx context.Context, reference Reference) error 
 // PurgeGarbage ends the retention period of the objects that have been deleted or replaced in any bucket called
 // bucketName, and returns their number.
 func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, error) {
-	// The two names of a move have the same end, which is random.
-	referenceCount, err := c.countRows(ctx, `SELECT count(*) FROM (
-		SELECT DISTINCT substr(reference, length(reference) - 25), blob_id FROM garbage WHERE bucket_name = $1) AS objects`, bucketName)
+	referenceCount, err := c.countRows(ctx,
+		"SELECT count(*) FROM (SELECT DISTINCT "+objectIdentityColumns+" FROM garbage WHERE bucket_name = $1) AS objects", bucketName)
 	for changeCount := int64(purgeBatchSize); changeCount == purgeBatchSize && err == nil; {
 		err = c.runTransaction(ctx, func(t *transaction) (err error) {
 			changeCount, err = t.countChanges(`UPDATE garbage SET released_at = 0 WHERE (reference, blob_id) IN (

@@ -28,7 +28,7 @@ func (t *transaction) withdrawLegacyObject(bucket *Bucket, current *Object) erro
 		return err
 	}
 	grant.Name = legacyWithdrawalPrefix + grant.Name
-	if err := t.queueEntry(bucket.ID, current.Key, grant, true); err != nil {
+	if err := t.queueTombstone(bucket.ID, current.Key, grant); err != nil {
 		return err
 	}
 	next := *current

@@ -15,11 +15,21 @@ var neverDue = time.UnixMilli(math.MaxInt64)
 // keepOrphans turns all garbage without a bucket name into orphans. That includes what a purge or an earlier release's prune
 // has made due, which may have run on a catalog that was already outdated.
 func (c *Catalog) keepOrphans(ctx context.Context) error {
-	return c.repeatStatement(ctx, `UPDATE garbage SET released_at = $3 WHERE (reference, blob_id) IN (
-		SELECT reference, blob_id FROM garbage WHERE bucket_name = $2 AND released_at < $3 LIMIT $1)`, "", neverDue)
+	if err := c.repeatStatement(ctx, `UPDATE garbage SET released_at = $3 WHERE (reference, blob_id) IN (
+		SELECT reference, blob_id FROM garbage WHERE bucket_name = $2 AND released_at < $3 LIMIT $1)`, "", neverDue); err != nil {
+		return err
+	}
+	return c.visitGarbageSince(ctx, neverDue, func(page []Reference) error {
+		return c.runTransaction(ctx, func(t *transaction) (err error) {
+			for index := 0; index < len(page) && err == nil; index++ {
+				err = t.queueMove(page[index])
+			}
+			return err
+		})
+	})
 }
 
-// VisitOrphans calls visit with each page of the orphans.
+// VisitOrphans calls visit with each page of the orphans. One that is being moved has two references.
 func (c *Catalog) VisitOrphans(ctx context.Context, visit func([]Reference) error) error {
 	return c.visitGarbageSince(ctx, neverDue, visit)
 }
@@ -29,5 +39,5 @@ func (c *Catalog) PurgeOrphans(ctx context.Context) (int64, error) { return c.Pu
 
 // CountOrphans returns the number of orphans.
 func (c *Catalog) CountOrphans(ctx context.Context) (int64, error) {
-	return c.countRows(ctx, "SELECT count(*) FROM garbage WHERE released_at = $1", neverDue)
+	return c.countRows(ctx, "SELECT count(*) FROM (SELECT DISTINCT "+objectIdentityColumns+" FROM garbage WHERE released_at = $1) AS objects", neverDue)
 }

@@ -75,7 +75,7 @@ func (c *Catalog) QueueUnnamedReferences(ctx context.Context, retentionReference
 			}
 		}
 		for _, grant := range grants {
-			if err := t.queueEntry(-1, "", grant, true); err != nil {
+			if err := t.queueTombstone(-1, "", grant); err != nil {
 				return err
 			}
 		}

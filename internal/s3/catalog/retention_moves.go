@@ -2,13 +2,14 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
-// A signed token reads an object through its retention reference. So once the object is deleted or replaced, a move replaces that
+// A signed token reads an object through its retention reference. So once the object is deleted, replaced or orphaned, a move replaces that
 // reference with a retained one, which no signed token can use. Both are garbage throughout, so neither a crash nor a purge leaves one behind.
 
 // GetRetainedReference returns the reference that replaces the retention reference r in a move.
@@ -25,7 +26,48 @@ func (r Reference) GetReplacedReference() (_ Reference, isRetained bool) {
 }
 
 func (t *transaction) queueMove(reference Reference) error {
-	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING", reference.getColumns()...)
+	if _, isRetained := reference.GetReplacedReference(); isRetained {
+		return nil
+	}
+	return t.runStatement("INSERT INTO retention_moves (reference, blob_id, owner, due_at) VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING",
+		reference.getColumns()...)
+}
+
+// queueKeyMove is queueMove for the reference that a write of key has released.
+func (t *transaction) queueKeyMove(bucketID int64, key string, reference Reference) error {
+	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, 0, $4, $5) ON CONFLICT DO NOTHING",
+		append(reference.getColumns(), bucketID, key)...)
+}
+
+// listMoves returns the references of key that await their moves, except those to the blob of current, which may be nil.
+func (t *transaction) listMoves(bucketID int64, key string, current *Object) ([]Reference, error) {
+	references, err := queryRows[Reference](t.ctx, t,
+		"SELECT reference, blob_id, owner FROM retention_moves WHERE bucket_id = $1 AND object_key = $2", bucketID, key)
+	return slices.DeleteFunc(references, func(reference Reference) bool { return current != nil && reference.BlobID == current.BlobID }), err
+}
+
+// ListMoves is ListEntries for Commit.Moves.
+func (c *Catalog) ListMoves(ctx context.Context, bucket *Bucket, key string) (references []Reference, err error) {
+	err = c.runTransaction(ctx, func(t *transaction) error {
+		current, err := t.findObject(bucket, key)
+		if err == nil {
+			references, err = t.listMoves(bucket.ID, key, current)
+		}
+		return err
+	})
+	return references, err
+}
+
+// IsGarbage reports whether reference is garbage. The result is confirmed by the replicas.
+func (c *Catalog) IsGarbage(ctx context.Context, reference Reference) (isGarbage bool, err error) {
+	err = c.runTransaction(ctx, func(t *transaction) error {
+		rows, err := queryRows[number](t.ctx, t, "SELECT released_at FROM garbage WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID)
+		if isGarbage = len(rows) > 0; err != nil {
+			return err
+		}
+		return t.requireReplication()
+	})
+	return isGarbage && err == nil, err
 }
 
 // ClaimMoves returns up to limit retention references whose moves are due at now, and makes them due again after ClaimDuration.
@@ -59,11 +101,11 @@ func (c *Catalog) BeginMove(ctx context.Context, reference Reference, cutoff tim
 	return isRetained && err == nil, err
 }
 
-// FinishMove removes the move of reference. If isMoved, the retained reference exists, and reference becomes due.
+// FinishMove removes the move of reference. If isMoved, the cluster has deleted reference, which is no garbage any more.
 func (c *Catalog) FinishMove(ctx context.Context, reference Reference, isMoved bool) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if isMoved {
-			if err := t.runStatement("UPDATE garbage SET released_at = 0 WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID); err != nil {
+			if err := t.runStatement("DELETE FROM garbage WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
@@ -20,11 +23,13 @@ type Collector struct {
 	catalog   *catalog.Catalog
 	cluster   Cluster
 	retention time.Duration
+	// moves lets the concurrent writes of one key share the move of a reference.
+	moves singleflight.Group
 }
 
 // NewCollector returns a Collector that keeps garbage for retention.
 func NewCollector(source *catalog.Catalog, cluster Cluster, retention time.Duration) *Collector {
-	return &Collector{source, cluster, retention}
+	return &Collector{catalog: source, cluster: cluster, retention: retention}
 }
 
 // Run moves and deletes garbage until ctx ends.
@@ -34,7 +39,7 @@ func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
 	moves.Go(func() {
 		queue[catalog.Reference]{
 			concurrency: garbageConcurrency, failureMessage: "moving deleted content to a retained reference failed, and will be retried",
-			getTime: c.catalog.GetEarliestTime, claim: c.catalog.ClaimMoves, execute: c.moveGarbage,
+			getTime: c.catalog.GetEarliestTime, claim: c.catalog.ClaimMoves, execute: c.shareMove,
 		}.run(ctx, logger)
 	})
 	queue[catalog.Reference]{
@@ -54,7 +59,28 @@ func (c *Collector) deleteGarbage(ctx context.Context, reference catalog.Referen
 	return c.catalog.DeleteGarbage(ctx, reference)
 }
 
-// moveGarbage adds the retained reference of reference, which then becomes due. The condition keeps that add from outliving a purge.
+// ExecuteMoves moves references, after which no signed token reads through them. It leaves those of a blocked blob, which
+// nobody reads, to Run.
+func (c *Collector) ExecuteMoves(ctx context.Context, references []catalog.Reference) error {
+	var group errgroup.Group
+	group.SetLimit(garbageConcurrency)
+	for _, reference := range references {
+		group.Go(func() error {
+			if err := c.shareMove(ctx, reference); !errors.Is(err, client.ErrBlocked) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Collector) shareMove(ctx context.Context, reference catalog.Reference) error {
+	_, err, _ := c.moves.Do(reference.BlobID.String()+reference.Name, func() (any, error) { return nil, c.moveGarbage(ctx, reference) })
+	return err
+}
+
+// moveGarbage adds the retained reference of reference, and then deletes reference. The condition keeps that add from outliving a purge.
 func (c *Collector) moveGarbage(ctx context.Context, reference catalog.Reference) error {
 	beginMove := func(ctx context.Context) error {
 		isRetained, err := c.catalog.BeginMove(ctx, reference, c.catalog.GetEarliestTime().Add(-c.retention))
@@ -68,10 +94,18 @@ func (c *Collector) moveGarbage(ctx context.Context, reference catalog.Reference
 	if err == nil {
 		err = c.cluster.AddReference(ctx, reference.GetRetainedReference(), client.Private, condition)
 	}
-	if err != nil && !errors.Is(err, errRetentionEnded) && !errors.Is(err, ErrBlobDeleted) {
+	isReleased := err == nil
+	if errors.Is(err, errRetentionEnded) {
+		// Another instance may have finished the move, or a failover may have lost the write that released reference.
+		isReleased, err = c.catalog.IsGarbage(ctx, reference)
+	}
+	if isReleased {
+		err = c.cluster.DeleteReference(ctx, reference)
+	}
+	if err != nil && !errors.Is(err, ErrBlobDeleted) {
 		return err
 	}
-	return c.catalog.FinishMove(ctx, reference, err == nil)
+	return c.catalog.FinishMove(ctx, reference, isReleased)
 }
 
 // CountDueGarbage returns the number of references whose retention period has ended, or that are still to be moved.

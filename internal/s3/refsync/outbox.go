@@ -28,10 +28,15 @@ var errGrantEnded = errors.New("the grant has ended")
 type Outbox struct {
 	catalog *catalog.Catalog
 	cluster Cluster
+	// OutdateCopies, if set, precedes the add of a publication. It returns once every copy of the catalog that lacks a commit from before
+	// the call is outdated. Such a copy has a private row, whose withdrawal would end no grant.
+	OutdateCopies func(context.Context) error
 }
 
 // NewOutbox returns the Outbox of source.
-func NewOutbox(source *catalog.Catalog, cluster Cluster) *Outbox { return &Outbox{source, cluster} }
+func NewOutbox(source *catalog.Catalog, cluster Cluster) *Outbox {
+	return &Outbox{catalog: source, cluster: cluster}
+}
 
 // ExecuteEntries applies the tombstones of entries and then their adds, and removes those that are done. It returns
 // ErrBlobDeleted for an add that can never succeed, and removes that too.
@@ -93,7 +98,13 @@ func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 		}
 		return err
 	}
-	err := o.cluster.AddReference(ctx, entry.Grant, client.Public, &Condition{entry.Era, checkReservation})
+	var err error
+	if entry.IsPublication() && o.OutdateCopies != nil {
+		err = o.OutdateCopies(ctx)
+	}
+	if err == nil {
+		err = o.cluster.AddReference(ctx, entry.Grant, client.Public, &Condition{entry.Era, checkReservation})
+	}
 	if err != nil && !errors.Is(err, errGrantEnded) {
 		// A later write explains a missing blob, so ErrBlobDeleted needs a successful check.
 		err = cmp.Or(checkGrant(ctx), err)
