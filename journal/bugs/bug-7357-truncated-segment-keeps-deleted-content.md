@@ -10,6 +10,6 @@
   `TestTruncatedSegmentKeepsItsPairsAndIsSetAside`, `TestCopyOverASegmentIsSetAsideWheneverItStalls` and `TestTruncatedSegmentSurvivesAPowerLossAtEveryWrite` required every pair to be in `lost+found/`.
   They now require that of the pairs that the store has dropped, and that it can read each of the others.
 - **Cost.** 24 bytes for each pair that awaits its erasure.
-- **Open.** The file keeps the start of the pair that was cut, whatever a copy adds later, and the pairs that awaited their erasure at a restart. `gimbal status` reports it until the operator deletes it.
-  Erasing those by the node's records was rejected without a trial: after a loss, a tombstone of one reference does not show that the blob has no other, and the file may have its last pair.
-  The expected failure is `TestTruncatedPairLeavesLostFoundAfterItsDeletion`.
+- **The pair that was cut** stayed at first. The store now finds it in each segment in `lost+found/` whose size has been constant for 5 minutes, and erases it once the node has that pair again or only tombstones of its blob.
+  No import can use it, so this loses nothing even after a declared loss. It costs one background scan of each such file per start.
+  The tests are `TestTruncatedPairLeavesLostFoundAfterItsDeletion` and `TestTruncatedPairStaysInLostFoundUntilItIsRebuilt`. Complete pairs remain as [bug 7943](bug-7943-complete-pair-in-a-truncated-segment.md).

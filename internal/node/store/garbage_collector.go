@@ -30,17 +30,19 @@ type garbageCollector struct {
 	unknownFileCount atomic.Int64
 
 	// Only one of Run's tasks uses each of these.
-	modificationsCheckedAt time.Time
-	erasedBytes            map[uint64]int64 // the value of erasedBytesKey
-	unverifiedPaths        map[string]bool
-	unknownFilesCheckedAt  time.Time
+	modificationsCheckedAt  time.Time
+	erasedBytes             map[uint64]int64 // the value of erasedBytesKey
+	unverifiedPaths         map[string]bool
+	unknownFilesCheckedAt   time.Time
+	truncatedPairsCheckedAt time.Time
+	setAsideFiles           map[string]*setAsideFile // by name
 }
 
 func (g *garbageCollector) collectGarbage(ctx context.Context) error {
 	g.checkErasedSegments(ctx)
 	return errors.Join(
 		g.retryUnreadablePairs(ctx), g.eraseObsoletePairs(ctx), g.removeEmptySegments(ctx), g.setUnknownFilesAside(ctx),
-		g.sweepSegments(ctx), g.compactSegments(ctx), g.eraseGarbage(ctx),
+		g.sweepSegments(ctx), g.compactSegments(ctx), g.eraseGarbage(ctx), g.eraseTruncatedPairs(ctx),
 	)
 }
 

@@ -9,17 +9,18 @@ import (
 	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
-func TestTruncatedPairLeavesLostFoundAfterItsDeletion(t *testing.T) {
-	knownbug.ExpectFailure(t, 7357)
+func TestPairThatAwaitedItsErasureAtARestartLeavesLostFound(t *testing.T) {
+	knownbug.ExpectFailure(t, 7943)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		b := f.storeLiveBlobs(1)[0]
-		f.stopStore()
+		blobs := f.storeLiveBlobs(2)
+		_, err := f.MergeRecords(newTestRecord(blobs[0].id, 1, 0))
+		require.NoError(t, err)
+		require.NoError(t, f.DeletePair(blobs[0].id, 0))
+		require.NoError(t, f.Sync())
+		f.crashStore()
 		f.editFile(f.segments.getPath(1), func(data []byte) []byte { return data[:len(data)-1] })
 		f.startStore()
-		_, err := f.MergeRecords(newTestRecord(b.id, 1, 0))
-		require.NoError(t, err)
-		require.NoError(t, f.DeletePair(b.id, 0))
 		advanceTime(10 * time.Minute)
-		require.False(t, f.hasContentInLostFound(b))
+		require.False(t, f.hasContentInLostFound(blobs[0]))
 	})
 }

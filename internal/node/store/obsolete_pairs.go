@@ -22,12 +22,16 @@ type obsoletePair struct {
 	firstBlockSize int32
 }
 
+func (s *Store) describeObsoletePair(pair identifiedPair) obsoletePair {
+	return obsoletePair{
+		s.getPairExtent(pair.Pair), getChecksumSeed(pair.id, pair.Pair), int32(getMetadataRun(s.getLayout(pair.Pair)).getBlockSize(0)),
+	}
+}
+
 // markObsolete must precede the freeExtent of pair, under the updateMutex of its partition. It omits a salvaged pair, whose
 // record may be lost.
 func (s *Store) markObsolete(pair identifiedPair) {
-	obsolete := obsoletePair{
-		s.getPairExtent(pair.Pair), getChecksumSeed(pair.id, pair.Pair), int32(getMetadataRun(s.getLayout(pair.Pair)).getBlockSize(0)),
-	}
+	obsolete := s.describeObsoletePair(pair)
 	s.segments.mutex.Lock()
 	defer s.segments.mutex.Unlock()
 	if pair.Generation != unknownGeneration {
