@@ -8,5 +8,3 @@
 - **Rejected:** A private grant for each object, beside a retention reference that no signed token can use. It needs no moves and would fix [7942](bug-7942-signed-url-reads-interrupted-s3-write.md), but adds a write to every upload.
 - **Tests:** `TestS3SignedURLEndsWithTheDeletion`, `TestS3SignedURLEndsWithTheReplacement`, `TestS3RepeatedDeletionWaitsForTheEndOfTheSignedURL`.
 - **Cost:** A deletion or replacement waits for two writes to the cluster. So the deletion of a private object now gets 503 while the cluster refuses writes, although it holds by key. An upload of a new key has one more query.
-
-COSTS

@@ -197,8 +197,6 @@ had got a 428 cancelled its own reservation each time (`TestFloorRule8StalledAdd
 A private upload of content whose public references have all expired commits a tombstone first. One that races with the first public upload of its content can make that start again.
 The 503 of 215 now also occurs before the record has spread, if a node that answers has it and the silent shards would decide.
 
-COSTS
-
 ## Denials per record (215)
 
 1. A mark belongs to a record. A live record that arrives without its own commit, or without a pair, is marked, and the shard does not serve under it. No pair clears a mark.
