@@ -109,6 +109,8 @@ func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Ca
 	switch {
 	case lies&(lieDroppedRecords|lieAbsent) != 0 && check.AreOld:
 		return wire.CheckReply{Stamp: stamp, IsSynced: true, HasKey: slices.Repeat([]bool{lies&lieDroppedRecords != 0}, len(check.Records))}, nil
+	case lies&(lieFalseAcks|lieDroppedRecords) != 0 && check.NeedsAcknowledgement:
+		return wire.CheckReply{Stamp: stamp, IsSynced: true, IsAccepted: true, IsLacking: make([]bool, len(check.Records))}, nil
 	case isLie(lieDroppedRecords, wire.MethodGetDigests) && c.Era.GetFloor() > 0:
 		request, _ := decodeIf[wire.PartitionsRequest](true, call.Header)
 		reply := wire.DigestsReply{Stamp: stamp, Synced: request.Partitions, Accepted: request.Partitions}

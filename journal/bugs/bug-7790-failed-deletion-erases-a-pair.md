@@ -12,6 +12,7 @@
   That is a certificate's quorum, so every later index sync finds them. An expired record of a later generation counts as a removal too. A source that keeps its pair also offers its tombstone to the owner.
   A removal below the floor may have been dropped, so an owner counts for it if it has no record that it replaces.
 - **Tests.** `TestFailedDeletionOnAFormerOwnerLeavesNoLostBlob`, `TestFailedDeletionOnANewOwnerReleasesNoPair`, `TestPairIsErasedOnlyAfterItsPresentRecordsAreConfirmed`.
+  The kept pairs also kept the tombstones of `TestFloorLateTombstoneIsFinalAfterA404`, which then missed the mutation `floor-drop`. The simulated liar now confirms erasures, so it detects that again.
 - **Cost.** Each node asks the owners of a partition once per batch of deleted blobs, with up to 1,024 records per call. It sends at most about 200 such calls a second, so under steady deletions in all partitions,
   content stays up to 5 ms longer per partition and peer: 8 s with 64 partitions and 25 nodes. That is computed, not measured. After a single deletion it stays about 250 ms longer.
   If a node that acknowledged a deletion is down, and another has not merged the tombstone, the content stays until the next index sync. Processes of d74b435e answer the call, without its fsync.
