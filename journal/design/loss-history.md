@@ -48,15 +48,16 @@ nothing repairs. So at most five start until the holders are next seen synced. F
 
 `floor_loss.go` now takes the loss epoch from the committee, and passes in 357,638 states with 3 eras and 2,379,206 with 4. The controllers' state is in no model.
 
-Of the ten [changes that the floor's code made](tombstone-floor.md#what-the-code-changed), the model had two. It has three more:
+Of the ten [changes that the floor's code made](tombstone-floor.md#what-the-code-changed), the model had two. It has four more:
 
 | Change | Result |
 |---|---|
 | Lists cover no epoch before the floor's era | Passes in 487,722 states. Without it, a revival in 10 steps. |
 | A first upload with an expiry reserves the base | Passes in 311,796 states with 2 eras, and fails in 9 steps without it. **With 3 eras it fails too:** [bug 7113](../bugs/bug-7113-lease-of-an-old-failed-upload.md). |
 | An old precondition is never missed | Checked in every search. Without it, a revival in 9 steps. |
+| A permanent record precedes the end of S3's first checkpoint | `floor_checkpoint.go` passes in 28,151 states. Without it, an outdated catalog is accepted in 5 steps, and in 4 if a checkpoint is named before it is stored ([bug 7526](../bugs/bug-7526-s3-catalog-with-unstored-checkpoint.md)). |
 
-The other five are not modelled. A listing's rule is that of a lookup there, and the schedule of the scans has no safety property. The collector's marker, the expired unnamed reference and S3's first checkpoint need a node's own committee, time and a catalog.
+The other four are not modelled. A listing's rule is that of a lookup there, and the schedule of the scans has no safety property. The collector's marker and the expired unnamed reference need a node's own committee, and time.
 
 ## Limits that stay
 
