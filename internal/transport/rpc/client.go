@@ -131,6 +131,7 @@ type clientConnection struct {
 	// The connection's mutex guards the fields below.
 	calls          map[uint32]*PendingCall
 	lastCallID     uint32
+	sentClock      uint32 // the latest of queueClock
 	incompleteSize int
 	refusal        error // what new calls fail with while there is no usable conn
 }
@@ -168,6 +169,9 @@ func (c *clientConnection) addCall(call *PendingCall, request outgoingMessage, m
 	request.next.callID = c.lastCallID
 	c.calls[c.lastCallID] = call
 	c.idleTicks = 0
+	if hasTimePriority(request.next.class, request.next.priority) {
+		c.queueClock()
+	}
 	if c.pushMessage(&call.outbox, request); len(c.calls) <= maxInlineCallCount {
 		c.writeInline()
 	} else {

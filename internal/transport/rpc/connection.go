@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,7 @@ type connection struct {
 	// sharesThreads is for the many connections on which a gateway receives slivers.
 	sharesThreads bool
 	hasReceived   atomic.Bool // since the last tick
+	peerClock     uint32      // the latest result of encodeClock from the peer, or 0; only the reader uses it
 	sender        bandwidth.Sender
 	receiver      bandwidth.Receiver
 
@@ -121,6 +123,7 @@ func (c *connection) readFrames(reader *frameReader) error {
 		c.endpoint.receivedBytes[f.class].Add(float64(f.getWireSize()))
 		switch f.kind {
 		case frameKeepalive:
+			c.peerClock = cmp.Or(f.callID, c.peerClock)
 		case framePing:
 			c.mutex.Lock()
 			c.sendControl(frame{kind: frameKeepalive})

@@ -22,6 +22,8 @@ type Config struct {
 	Network    Network
 	Logger     *slog.Logger          // nil discards the log
 	Registerer prometheus.Registerer // nil registers no metrics
+	// Now is the wall clock of the priorities. nil means time.Now.
+	Now func() time.Time
 	// ReadIdleTime is that of bandwidth.CoreMeter.
 	ReadIdleTime func() time.Duration
 }
@@ -30,6 +32,7 @@ type Config struct {
 type Endpoint struct {
 	network    Network
 	logger     *slog.Logger
+	now        func() time.Time
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -56,7 +59,7 @@ type classCounters [bandwidth.ClassCount]prometheus.Counter
 // NewEndpoint returns an Endpoint with no connections. The caller must Close it.
 func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{
-		network: config.Network, logger: config.Logger, creationTime: time.Now(),
+		network: config.Network, logger: config.Logger, now: config.Now, creationTime: time.Now(),
 		uplink: bandwidth.NewUplink(), downlink: bandwidth.NewDownlink(),
 		pacer:     bandwidth.BackgroundPacer{Meter: bandwidth.CoreMeter{ReadIdleTime: config.ReadIdleTime}},
 		sentBytes: newClassCounters(config.Registerer, "sent"), receivedBytes: newClassCounters(config.Registerer,
@@ -64,6 +67,9 @@ func NewEndpoint(config Config) *Endpoint {
 		connections: map[*connection]struct{}{}, peers: map[identity.Peer]*peerState{},
 	}
 	e.downlink.GetUplinkRate = e.uplink.GetRate
+	if e.now == nil {
+		e.now = time.Now
+	}
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
 	}

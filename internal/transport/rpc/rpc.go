@@ -64,7 +64,7 @@ type Target struct {
 type Request struct {
 	Method uint8
 	Class  Class
-	// Priority orders calls within a class, lowest first. A read uses its start time.
+	// Priority orders calls within a class, lowest first. A read uses its start time, which the receiver translates to its clock.
 	Priority int64
 	Header   []byte
 	// Payload is concatenated on the wire.

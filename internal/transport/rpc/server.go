@@ -292,6 +292,9 @@ func (s *serverConnection) resolveCall(f *frame) (*Call, error) {
 		s.sendControl(frame{kind: frameEnd, callID: f.callID, status: statusOverloaded})
 		return nil, nil
 	}
+	if s.peerClock != 0 && hasTimePriority(f.class, f.priority) {
+		f.priority = translatePriority(f.priority, s.peerClock, s.endpoint.now())
+	}
 	call = &Call{
 		Peer: s.peer, Method: f.method, Class: f.class, Priority: f.priority,
 		server: s, usage: amount,
