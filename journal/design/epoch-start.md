@@ -98,3 +98,54 @@ A process on 4 cores hashed on two locked threads, and woke a goroutine every mi
 | `SCHED_IDLE` | **458, 433** | 1,430, 1,500 |
 
 A descheduled thread keeps its P, so a collection cannot stop the world until the burst has ended. Only a separate process would avoid that, and most of the work's CPU time is per message, in code that reads share.
+
+## An epoch that moves nothing
+
+Its cost followed the blob count, and profiles showed `scanShards` opening every whole copy. That scan is the renewal of the [leases](lasting-copies.md). They lasted 24 epochs, so every epoch renewed a twelfth of the partitions.
+The limit is no work per blob at all: a lease needs renewal only once the revocation lists no longer reach back to it.
+
+| Option | Verdict |
+|---|---|
+| Keep each lease's epoch in memory | Saves opening the file, but not the renewal, which is a lookup at every owner. |
+| Renew 12 epochs after the last scan, not at fixed epochs | Built. At hourly epochs the scan of every 6 hours then always comes first. Alone, it moves the cost of faster epochs to the twelfth: 0.12 to 0.26 CPU s eleven times, then 0.9 to 1.1. |
+| Keep about 1,000 older revocations per partition, and renew by their count | Not built. The holder must predict the other nodes' lists, and a cluster with many deletions gains nothing. |
+| Let the lists reach back to the floor | Seven days of deletions in every gateway and edge. |
+| **Let them reach back to the start of the previous era** | Chosen. Every process derives it from the committee, and the renewals follow the time instead of the epochs. |
+
+The periodic scan now has a random time for each partition, so it no longer follows an epoch's start either. With eras under 6 hours, epochs still cause renewals, at most twice per era.
+
+**Safety.** A table accepts a lease only from the first epoch that all its pages cover, so the window's length is no part of the argument. One rule did depend on it: a node withholds its list while an undecided
+record of the window may be missing. Its reply now states how far back it looked. That of d74b435e states nothing, and counts for 24 epochs.
+
+Four nodes with 256 partitions and blobs of about 10 bytes, on tmpfs and shared cores. Each of 14 epochs was followed by 4 s, whose idle cost is 0.12 to 0.2 CPU s. One run each; a first run of the last cell took 15.7 s while another cluster overloaded those cores, with 0.15 to 0.2 s in the epochs before and after that.
+
+| CPU s of the nodes | 24,000 blobs | 240,000 | Factor (target: 2) |
+|---|---|---|---|
+| `ae6c52f4` | 6.4 | 15.2 | 2.4; about 3 without the idle cost |
+| With the change | 2.2 | 3.1 | 1.45 |
+
+The controller took 1.3 to 1.6 CPU s in all four runs, and the gateway 0.2 instead of 0.6 and 1.1. So index sync, collection and confirmations add nothing that shows at this size. By the code, a moved slot scans only its partition,
+in which it has a pair of every blob anyway; that was not timed.
+
+**Costs.** At hourly epochs the tables hold the deletions of 24 to 48 hours instead of 24, under the same limit of 8,192 per partition. A full list now drops its earliest epoch, where it dropped its first entries and,
+after a restart, covered almost nothing. An edge learns those blob keys for as long, and its `X-Expires-At` can be as old. A node's start still checks all its copies.
+
+## The controller on 1,000 nodes
+
+On the fleet it started an epoch 2 to 5 s after the request, against 0.1 s of planning. `BenchmarkScale` with 1,000 nodes signs after 0.28 s, so the protocol's three commits were not the cause.
+
+A profile of the fleet's controller had 9.4 of 19 CPU s in `GetStatus`. **Wrong guess: that one call takes 0.4 s.** It takes about 25 ms, but the lab on each of 135 machines polls the status from the moment of the request, to find a source
+to slow down. Those calls filled the controller's four cores. Any monitor can do the same, so the controller changed and the lab did not: concurrent calls share one build that began after all of them.
+
+The phase `polled` of `BenchmarkScale` repeats that on 4 threads of shared cores, with the builds alternating:
+
+| | Before | After |
+|---|---|---|
+| `rotate` answers, s | 2.1, 5.6, 4.2 | 0.69, 1.4, 0.70 |
+| All agents have the epoch, s | 2.2, 8.2, 5.0 | 0.81, 2.1, 0.83 |
+| CPU s, with a handover of 20 s | 4.9, 8.4, 6.0 | 2.3, 2.4, 2.2 |
+
+Another 1.3 s of that profile counted the votes of every partition for each new owner's report, under the mutex of all heartbeats. A partition that has its quorum is now counted once per tick. That was not timed by itself.
+
+**What remains,** by the code: a rotation waits up to 4 s for every gateway's probes of the standby nodes, since one failure makes a node ineligible, so a starved gateway sets that time. A busy node defers its report of the epoch
+by up to 1.5 s (change 4 above), and the lab polls for it once a second. A run of 330 real nodes, which was to time the probes, never became ready on shared cores.

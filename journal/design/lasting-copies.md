@@ -86,7 +86,7 @@ Private reads needed no change. In `peers --work read-small` they already used c
 - A copy has one lease, so of several private owners only one reads it.
 - A blob that was published or lost a reference reads slivers until the next epoch, and one with an abandoned reservation until its next write.
 - A lease can be 15 epochs old. From about 3 million deletions in 24 epochs the lists cover less, and a read then triggers the renewal.
-- Every twelfth epoch scans a partition's index, even if it moves nothing.
+- Every twelfth epoch scanned a partition's index, even if it moved nothing, until [leases lasted an era](epoch-start.md#an-epoch-that-moves-nothing).
 
 ## The rules as built
 
