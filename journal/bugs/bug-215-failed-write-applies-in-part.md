@@ -34,7 +34,7 @@ The first rule was kept in memory, and excluded slots with a source. After a res
 - **Fix:** a private upload waits for that quorum, for up to 5 s, while `f + 1` shards deny a public record and at most `f` hold a pair. It then gets 503. One denial starts this check, since the first quorum may have few.
 - **Tests:** `TestPrivateUploadBesideASilentShardDoesNotReviveAPublicRecord`, `TestAbandonedUploadCanBeRepeatedBesideASilentShard`. The script passed 2 of 2 reshuffles. With the shards down, the upload gets 503.
 - **Cost:** that 503 is an exception to D3. It lasts until the shards return, or the failed reference or all references are deleted.
-- **What remains:** any other upload, or one that meets at most `f` denials, lets the failed write take effect as a whole.
+- **What remains:** any other upload lets the failed write take effect as a whole.
   That breaks no promise: a failed request may take effect, and the blob then has a public reference, so it is not one that never had any.
 - **Open:** the private upload's 503 breaks D3 as 253fbd9 states it. `TestPrivateUploadOfAnAbandonedBlobSucceedsBesideASilentShard` is the expected failure.
   A tombstone with fewer than `2f + 1` denials could delete a saved blob, and storing the pairs without one publishes the content.
@@ -66,3 +66,4 @@ A [model review](../reviews/unavoidable-bugs.md) found a third choice. The argum
 3. A private upload then stores its pairs without a deletion. In run 1, A, B and C go on denying the public record. In run 2, C and D serve it.
 
 With a liar beside D, the failed write takes effect as a whole, as it may today. A [model check](../design/write-intents.md#denials-per-record-215) found that step 1 denies a saved blob after a handover, and has the corrected rules. It changes the index rows, the handover of marks and the vote, and adds a query for each missed write, so it was not built.
+The fix of [7304](bug-7304-private-upload-revives-a-hidden-public-record.md) needs no marks, and so leaves this 503.

@@ -8,3 +8,11 @@
 - **Rejected:** A private grant for each object, beside a retention reference that no signed token can use. It needs no moves and would fix [7942](bug-7942-signed-url-reads-interrupted-s3-write.md), but adds a write to every upload.
 - **Tests:** `TestS3SignedURLEndsWithTheDeletion`, `TestS3SignedURLEndsWithTheReplacement`, `TestS3RepeatedDeletionWaitsForTheEndOfTheSignedURL`.
 - **Cost:** A deletion or replacement waits for two writes to the cluster. So the deletion of a private object now gets 503 while the cluster refuses writes, although it holds by key. An upload of a new key has one more query.
+
+Median milliseconds of 40 sequential requests for 4 KB with SQLite, in three alternating runs on 9 cores that other work saturated. The second row includes the fix of [7525](bug-7525-s3-snapshot-lacks-publication.md).
+The upload and the withdrawal have no further write to the cluster, and why they were slower is not known.
+
+| | Upload | Replacement | Publication | Withdrawal | Private deletion |
+|---|---|---|---|---|---|
+| Before | 26, 31, 24 | 26, 32, 23 | 26, 36, 26 | 28, 37, 27 | 8, 10, 7 |
+| After | 42, 37, 37 | 115, 88, 95 | 124, 96, 101 | 47, 38, 41 | 89, 66, 69 |

@@ -197,6 +197,13 @@ had got a 428 cancelled its own reservation each time (`TestFloorRule8StalledAdd
 A private upload of content whose public references have all expired commits a tombstone first. One that races with the first public upload of its content can make that start again.
 The 503 of 215 now also occurs before the record has spread, if a node that answers has it and the silent shards would decide.
 
+Median milliseconds of 200 sequential requests, in three alternating runs on 9 cores that other work saturated (a load of 100 to 145 on 32). The noise exceeds the difference, so the cost is not resolved.
+
+| | Public upload of 4 KB | Deletion, which is unchanged |
+|---|---|---|
+| Before | 60.6, 62.6, 62.6 | 39.9, 39.1, 40.7 |
+| After | 96.0, 66.6, 47.0 | 49.8, 35.7, 32.3 |
+
 ## Denials per record (215)
 
 1. A mark belongs to a record. A live record that arrives without its own commit, or without a pair, is marked, and the shard does not serve under it. No pair clears a mark.
