@@ -57,6 +57,7 @@ type model struct {
 	records     []blob.Record
 	meanSize    float64
 	downloaders []*Downloader
+	endpoints   []*rpc.Endpoint // of the nodes
 	copyModel
 }
 
@@ -93,13 +94,18 @@ func TestModel(t *testing.T) {
 }
 
 func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
+	m := newEmptyModel(t, params, nodeCount)
+	m.storeCorpus()
+	return m
+}
+
+func newEmptyModel(t *testing.T, params blob.Params, nodeCount int) *model {
 	plan, err := planner.Plan(planner.PlanInput{Epoch: 1, Params: params, Members: committeetest.NewMembers(nodeCount)})
 	require.NoError(t, err)
 	m := &model{
 		Cluster: committeetest.New(t, params, nodeCount, func(draft *committee.Draft) { draft.Slots = plan.Draft.Slots }),
 		t:       t, random: rand.New(rand.NewPCG(*modelSeed, 0)), network: rpctest.NewNetwork(*modelSeed), blobs: map[blob.ID]*mockNode{},
 	}
-	m.storeCorpus()
 	m.network.SetDelay(250*time.Microsecond, 250*time.Microsecond+*modelJitter)
 	m.network.SetJitter(*modelMedianJitter)
 	for _, member := range m.Committee.Members {
@@ -111,6 +117,7 @@ func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
 			}
 			return m.handleCall(ctx, call)
 		})
+		m.endpoints = append(m.endpoints, endpoint)
 	}
 	for index := range *modelGatewayCount {
 		m.downloaders = append(m.downloaders, startDownloader(t, m.Cluster, m.network, fmt.Sprint("g", index)))
@@ -121,18 +128,20 @@ func newModel(t *testing.T, params blob.Params, nodeCount int) *model {
 // storeCorpus stores the quantiles of a log-normal distribution from a third of its median up.
 func (m *model) storeCorpus() {
 	blobCount := max(150, *modelNodeCount*3/2)
-	var behaviorOfAll behavior
-	for shard := range m.Params.ShardCount {
-		behaviorOfAll.held = behaviorOfAll.held.With(shard)
-	}
 	for index := range blobCount {
 		deviation := math.Sqrt2 * math.Erfinv((2*float64(index)+1)/float64(blobCount)-1)
 		size := int(*modelMedianSize*max(1.0/3, math.Exp(*modelSizeSigma*deviation))) + m.random.IntN(1000)
-		stored := newStoredBlob(m.t, m.Cluster, size)
-		behaviorOfAll.committee, behaviorOfAll.record, stored.content = m.Committee, &stored.record, nil
-		m.blobs[stored.record.ID] = &mockNode{blob: stored, behavior: behaviorOfAll}
-		m.records, m.meanSize = append(m.records, stored.record), m.meanSize+float64(size)/float64(blobCount)
+		m.records, m.meanSize = append(m.records, m.storeBlob(size).record), m.meanSize+float64(size)/float64(blobCount)
 	}
+}
+
+func (m *model) storeBlob(size int) *storedBlob {
+	stored := newStoredBlob(m.t, m.Cluster, size)
+	stored.content = nil
+	m.blobs[stored.record.ID] = &mockNode{
+		blob: stored, behavior: behavior{committee: m.Committee, record: &stored.record, held: committee.NewFullSet(m.Params.ShardCount)},
+	}
+	return stored
 }
 
 func (m *model) handleCall(ctx context.Context, call *rpc.Call) error {
