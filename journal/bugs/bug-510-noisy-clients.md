@@ -49,3 +49,18 @@ The measured ratios are lower only because the control run has 13 to 14 ms of ov
 With more than `f` shards down, no node can complete a round of anti-entropy, so all become stale within 30 s. In seed 29600 that happened after 18.5 s. Every miss then asks all owners, the dead
 ones too, and the median rose from about 12 to 27 ms. While an owner is silent instead of refusing the connection, the read waits 200 ms for its tombstone, as
 [the protocol](../../docs/internals/protocol.md) requires. The restart of the 20 nodes cost up to 400 ms for 0.7 s. The scenario's window of 20 s hides most of this; a longer outage would not.
+
+## Deferral during the outage
+
+`TestScenarioReplay -scenario.name outage -scenario.down 0.4` runs the real gateways in virtual time, at a quarter of the size. The limit is one link with 95% of the running nodes' rate, in order of arrival.
+The trial let [deferral](../../internal/gateway/download/deferral.go) work although over a quarter of the nodes have failed.
+
+| p99, ms | Seed 11 | 12 | 13 | 14 | 15 | 16 | 17 | 18 |
+|---|---|---|---|---|---|---|---|---|
+| The limit: all nodes, 60% | 37, 138 | 37, 93 | 33, 105 | | | | | |
+| All nodes | 42 | 45 | 39 | 67 | 32 | 64 | 36 | 42 |
+| 60% | 144 | 109 | 128 | 156 | 74 | 167 | 98 | 99 |
+| 60%, with deferral | 111 | 114 | 120 | 157 | 73 | 178 | 115 | 100 |
+
+The gateways are within 4 to 22% of the limit, whose own ratio is 2.5 to 3.7. Deferral changes the mean from 122 to 121 ms, and was not adopted.
+On a host that is short of CPU time, [the admission window](../design/large-launches.md#nodes-that-wait-for-a-core) can be the obstacle instead; that was shown for a launch, not for this scenario.

@@ -34,3 +34,5 @@ Without background hits, that model's background p99 for seed 13 is 668 and 839 
 | 3 MB; filled stripes are never cached, so the caches add up | p99 1,057 ms; 0.638 node bytes per byte | 0.8% failed; 0.611. Not adopted. |
 | 10 Mbit/s; the fix of bug 509 | 5.1, 0.8 and 0.08% failed; 2,794, 1,028 and 684 refusals | None failed; 334, 337 and 345 refusals; p99 still 1.5 to 1.8 s |
 | 3 MB; the fix of bug 509 | 9.8, 2.8, 0.1, 9.3, 2.1 and 11.6% failed | 0, 0.6, 0.6, 10.8, 1.3 and 4.3%. The other load decides these. |
+
+Five changes of policy and four other orders of service [gained nothing](../design/large-launches.md#other-orders-and-policies) in virtual time. With ideal links in order of arrival, the ratio of `launch-large` is 4 to 5.7.

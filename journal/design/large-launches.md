@@ -103,3 +103,50 @@ The first 5 s, in which each blob must cross the links once. An ideal cache that
 - Prewarmed, the pins leave 115 of 400 MB to the background, whose node bytes rise by two thirds. The ideal ratio is 1.0 to 1.7, and the model's 1.7 to 2.3. One FIFO link with the model's own misses gives 101, 133 and 92 ms, or 1.3 to 2.0. The other 35 to 43 ms were not traced.
 - When the backlog passes about 700 ms, one refusal starts the [overload mode](admission.md), and all waiting reads retry every 50 ms in random order. A few use up their 27 attempts. Without that mode, two seeds had 72 and 40 refusals
   instead of 734 and 614, and no failed read instead of 3 and 2. `overload` needs the mode in order to recover, so it stays.
+
+## Other orders and policies
+
+`TestScenarioReplay` sends a scenario's reads at `--scale 0.25` for 20 s through two real gateways in virtual time, with the slow link, blind retries and three nodes whose handover never ends. Its caches stay warm from the control run.
+
+```sh
+go test ./internal/gateway/download -run ScenarioReplay -v -scenario.name launch-large -scenario.seed 13
+```
+
+**The limit.** The same schedules passed one link with 92% of the nodes' total rate, behind one cache that gives the crowd all its space and never evicts it. That link is then 70 to 89% used, and the control run's p99 is 66 to 69 ms.
+
+| `launch-large`: background's, crowd's p99, ms | Seed 11 | 12 | 13 |
+|---|---|---|---|
+| In order of arrival | 273, 244 | 394, 345 | 321, 322 |
+| By arrival plus the read's own transfer time | 278, 224 | 375, 331 | 297, 300 |
+| The shortest first | 624, 270 | 557, 572 | 385, 329 |
+| Reads above 8 MB last | 535, 265 | 472, 499 | 322, 199 |
+| The background first, which no gateway can recognise | 180, 514 | 125, 619 | 101, 486 |
+| The replay | 252, 349 | 199, 147 | 599, 553 |
+
+No order keeps both within three times the control run. That is no proof: a bound over all schedulers that know the future, and may delay 1% of the reads at will, came out as 0.
+The replay's cache does better than that fixed one on seed 12, and the replay is 1.9 times slower on seed 13. The rotation makes no difference to it.
+
+Each change by itself, one run each. Repeats of the unchanged code differ by up to 12%, and none was adopted:
+
+| Background's p99, ms | Seed 11 | 13 | 29601 | 29602 |
+|---|---|---|---|---|
+| Unchanged | 281 | 587 | 295 | 576 |
+| No deferral | 300 | 542 | 317 | 589 |
+| Twice the admission window | 277 | 570 | 382 | 558 |
+| Reads wait 700 ms after a refusal, not 50 | 243 | 533 | 370 | 561 |
+| Large filled stripes have no weight | 240 | 576 | 342 | 566 |
+| A half-life of 12 s for large blobs | 312 | 624 | 591 | 543, with 35 refusals |
+
+## Nodes that wait for a core
+
+On cores that other programs filled, `launch-large` failed 7 to 18% of its reads while the links were only 28 to 43% used, at d74b435e too and in both layouts. The replay does the same with `-model.lognormal`, which delays each write:
+
+| Median delay | Window | Control, test p99 of seed 11, ms | Of seed 13 | Refusals |
+|---|---|---|---|---|
+| 3 ms | Unchanged | 368, 827 | 284, 1,029 | 47; 186 |
+| | Doubled | 284, 701 | 308, 737 | 4; 5 |
+| 10 ms | Unchanged | 1,020, infinite | 1,477, infinite | 14,018; 15,204 |
+| | Doubled | 1,039, 3,154 | 955, infinite | 1,239; 2,431 |
+
+So the [admission window](admission.md) then limits the throughput, not the links: it takes the delay for a queue of its own fetches. It was not widened, because it is also what bounds that queue where the reads themselves fill the
+cores, which virtual time cannot show, and no quiet machine was free for `overload`. The next trial is a wider window only while the nodes report limited links without a queue.
