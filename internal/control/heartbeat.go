@@ -242,11 +242,12 @@ func (h *heartbeatHandler) buildReplyLocked(peer identity.Peer, s *session, poll
 		reply.Documents.Checkpoint = current.documents.Checkpoint
 		s.sentCheckpointHash, s.sentSequence = current.checkpointHash, current.sequence
 	}
+	// A replica stores the checkpoint with the restrictions only in its epoch. A gateway may forward that committee to it too.
+	if poll.Epoch < current.getEpoch() && (sendsState || sendsRestrictions && !h.recovery.isCommitteeWithheldLocked()) {
+		reply.Documents.Committee = current.documents.Committee
+	}
 	if !sendsState {
 		return reply, acceptance
-	}
-	if poll.Epoch < current.getEpoch() {
-		reply.Documents.Committee = current.documents.Committee
 	}
 	if current.isRecovered && h.routing.routingState != nil && poll.RoutingStateVersion != h.routing.routingState.Version {
 		if reply.RoutingState = new(*h.routing.sharedRoutingState); !isGateway {
