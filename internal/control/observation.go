@@ -168,6 +168,8 @@ func (v *clusterView) describeCluster(observed observation) rotation.Cluster {
 			StoredBytes:          node.report.StoredBytes + growth,
 			LiveBytes:            node.report.LiveBytes + growth,
 			FreeBytes:            node.report.FreeBytes - growth,
+
+			UnreleasableSlotCount: observed.countUnneededDisconnectedSlots(id),
 		}
 	}
 	return cluster

@@ -6,4 +6,4 @@
 - **Fix.** A source reports the slots whose running owner has answered no request for a minute. `isReleased` drops it from those that the owner has completed without a lost blob,
   as it does a source that is down. Whatever else holds a release, the schedule stops yielding to a remainder that has made no progress between two scheduled rotations.
 - **Test.** `TestSourceWithoutALinkToItsSuccessorStopsDraining`, `TestScheduleContinuesBesideASourceThatCannotRelease`.
-- **Cost.** The source keeps its pairs until the link works, and scheduled rotations meanwhile start without notice. The stalled rest of the operator's rotation is dropped. Reports and the state each have a new optional field.
+- **Cost.** The source keeps its pairs until the link works (see also [bug 7960](bug-7960-broken-link-cancels-notice.md)). The stalled rest of the operator's rotation is dropped. Reports and the state each have a new optional field.

@@ -27,6 +27,8 @@ type NodeDetails struct {
 	IsDrained, IsInMaintenance        bool
 	// IsNeeded means that a slot of another owner needs the node as its voter or source.
 	IsNeeded bool
+	// UnreleasableSlotCount is the held slots that their owners have completed, and that a broken link keeps from a release.
+	UnreleasableSlotCount int
 	// IsAddressUnconfirmed means that the node's address has changed while it runs, and that probes may not yet have failed.
 	IsAddressUnconfirmed bool
 }
@@ -129,12 +131,12 @@ func (c Cluster) CountUnfinishedSlots() (counts map[committee.NodeID]int, totalC
 	return counts, totalCount
 }
 
-// IsHandoverOver reports whether every moved slot is complete, and every eligible source has released its slots.
+// IsHandoverOver reports whether every moved slot is complete, and every eligible source has released the slots that it can.
 // A rotation that was planned earlier would not find the standby nodes and the space that the handover frees.
 func (c Cluster) IsHandoverOver() bool {
 	for id, node := range c.Nodes {
 		condition, _ := c.GetCondition(id)
-		if condition == Eligible && (len(node.HeldSlots) > 0 || node.Epoch != c.Committee.Epoch) {
+		if condition == Eligible && (countSlots(node.HeldSlots) > c.Details[id].UnreleasableSlotCount || node.Epoch != c.Committee.Epoch) {
 			return false
 		}
 	}
