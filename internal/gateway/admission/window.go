@@ -98,9 +98,10 @@ func (w *window) countDelivery(t *Ticket, now time.Time, isOverloaded, isQueueEm
 		return // It may be only a record, which has priority at the nodes and so says nothing of their queues.
 	}
 	// Nodes serve reads in order. A much older fetch is therefore stuck on a fault, and must not keep healthy reads out.
+	// But t may have come from a peer's cache, and so have overtaken the nodes' queue.
 	for w.tickets.Len() > 0 {
 		oldest := w.tickets.Front().Value.(*Ticket)
-		if t.admissionTime.Sub(oldest.admissionTime) < TargetDelay {
+		if t.admissionTime.Sub(oldest.admissionTime) < TargetDelay+2*w.nodeQueueDelay {
 			break
 		}
 		w.removeTicket(oldest)

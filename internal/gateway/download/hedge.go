@@ -19,6 +19,9 @@ const (
 	// streamDelayFactor stretches both limits for streams, which wait behind all other reads.
 	streamDelayFactor = 5
 	hedgeRoundCount   = 3
+	// Two checks of a request are at least its age beyond maxHedgeDelay, over checkAgeDivisor, apart. The checks of a
+	// backlog would otherwise take the cores that it needs to drain.
+	checkAgeDivisor = 4
 	// requestTimeout is the silence after which a request is replaced even if the budget is spent.
 	requestTimeout = 600 * time.Millisecond
 )
@@ -110,7 +113,7 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 	if f.Class != rpc.ClassStream {
 		remaining = min(remaining, f.getHedgeDelay(0)/stragglerDelayDivisor) // The queue may end sooner.
 	}
-	r.checkTime = f.now.Add(remaining)
+	r.checkTime = f.now.Add(max(remaining, (f.now.Sub(r.meter.sendTime)-maxHedgeDelay)/checkAgeDivisor))
 	f.wakeAt(r.checkTime)
 }
 
