@@ -49,6 +49,8 @@ type ReadRequest struct {
 	Requester   Requester
 	Client      netip.Addr
 	ArrivalTime time.Time
+	// BacklogDelay is the wait for a core before ArrivalTime. It shortens the timeout, down to the time of one fetch.
+	BacklogDelay time.Duration
 	// MinCheckTime is zero, or the earliest start of a check whose result the read accepts.
 	MinCheckTime time.Time
 	// Expected is empty, or the content of the response if the blob is large enough. It is requested with the record.
@@ -120,7 +122,8 @@ type Reader struct {
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
 func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 	shard := &s.shards[request.ID[len(request.ID)-1]]
-	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout}
+	timeout := max(FirstByteTimeout-request.BacklogDelay, minFetchTime)
+	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: timeout}
 }
 
 // Close releases what the read holds.
@@ -153,7 +156,7 @@ func (r *Reader) Open() (liveness.Result, error) {
 		err = r.repeatPreparation()
 	}
 	if errors.Is(err, admission.ErrOverloaded) {
-		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime)
+		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime.Add(-r.request.BacklogDelay))
 	}
 	if err == nil && (r.result.Record.Size != r.record.Size || r.record.Size == 0 && r.request.ID != emptyBlobID) {
 		err = errForgedSize
