@@ -168,13 +168,13 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 
 // newReadRequest describes a read by the caller of w, without its ranges.
 func newReadRequest(w *responseWriter, id blob.ID, params blob.Params) fetch.ReadRequest {
-	var backlogDelay time.Duration
+	var requestAge time.Duration
 	if w.connection != nil {
-		backlogDelay = w.connection.GetBacklogDelay()
+		requestAge = w.connection.GetRequestAge()
 	}
 	return fetch.ReadRequest{
 		ID: id, Params: params, Audience: w.caller.getAudience(id), Client: httpserver.GetClientKey(w.clientAddress), ArrivalTime: w.startTime,
-		Requester: fetch.Requester{Token: w.caller.secret, RequestID: w.requestID}, BacklogDelay: backlogDelay,
+		Requester: fetch.Requester{Token: w.caller.secret, RequestID: w.requestID}, RequestAge: requestAge,
 	}
 }
 

@@ -27,6 +27,9 @@ var errForgedSize = errors.New("the size in the record does not match the blob I
 
 const allStripes = 1 << 30
 
+// maxRequestAge leaves time to the reads that a pause has delayed, whose refusal would only start their retries.
+const maxRequestAge = 200 * time.Millisecond
+
 var emptyBlobID = blob.ID(blob.Sum(nil))
 
 // Range is a sequence of bytes of a blob.
@@ -49,8 +52,8 @@ type ReadRequest struct {
 	Requester   Requester
 	Client      netip.Addr
 	ArrivalTime time.Time
-	// BacklogDelay is the wait for a core before ArrivalTime. It shortens the timeout, down to the time of one fetch.
-	BacklogDelay time.Duration
+	// RequestAge is the wait for a core before ArrivalTime. Up to maxRequestAge of it counts against the deadline.
+	RequestAge time.Duration
 	// MinCheckTime is zero, or the earliest start of a check whose result the read accepts.
 	MinCheckTime time.Time
 	// Expected is empty, or the content of the response if the blob is large enough. It is requested with the record.
@@ -122,8 +125,8 @@ type Reader struct {
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
 func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 	shard := &s.shards[request.ID[len(request.ID)-1]]
-	timeout := max(FirstByteTimeout-request.BacklogDelay, minFetchTime)
-	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: timeout}
+	request.RequestAge = min(request.RequestAge, maxRequestAge)
+	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout - request.RequestAge}
 }
 
 // Close releases what the read holds.
@@ -156,7 +159,7 @@ func (r *Reader) Open() (liveness.Result, error) {
 		err = r.repeatPreparation()
 	}
 	if errors.Is(err, admission.ErrOverloaded) {
-		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime.Add(-r.request.BacklogDelay))
+		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime.Add(-r.request.RequestAge))
 	}
 	if err == nil && (r.result.Record.Size != r.record.Size || r.record.Size == 0 && r.request.ID != emptyBlobID) {
 		err = errForgedSize

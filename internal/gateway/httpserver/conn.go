@@ -33,9 +33,8 @@ type Conn struct {
 	// idleTime is when the last request ended or else the connection began, as a time of set.
 	idleTime  atomic.Int64
 	hasServed atomic.Bool
-	// admitRead sets these two for each request that serveReads answers.
-	backlogDelay  time.Duration
-	isReadRefused bool
+	// requestAge is that of the request that serveReads is answering.
+	requestAge time.Duration
 	// endComputing, unless nil, returns the handshake's slot. It is called before the handshake waits for the network.
 	endComputing func()
 	http2        atomic.Pointer[http2State] // nil for HTTP/1

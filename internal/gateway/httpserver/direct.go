@@ -97,11 +97,11 @@ func (s *Server) serveReads(c *Conn, stream net.Conn) []byte {
 		request, size := parseRead(input)
 		if request == nil {
 			_ = c.SetDeadline(time.Time{})
-			c.backlogDelay, c.isReadRefused = 0, false
+			c.requestAge = 0
 			return input
 		}
 		input, request.RemoteAddr = input[size:], remoteAddress
-		if !s.admitRead(c) || !s.serveRead(w, request.WithContext(ctx)) {
+		if c.checkRequestAge(); !c.beginRequest() || !s.serveRead(w, request.WithContext(ctx)) {
 			return nil
 		}
 		c.endRequest()

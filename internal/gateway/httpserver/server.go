@@ -43,7 +43,7 @@ type Config struct {
 	// Handler has no deadline for a whole request or response, and must time out on lack of progress.
 	Handler http.Handler
 	// RefusalHandler answers the requests of the connections that arrive when nearly GetMaxConnections() are open,
-	// and the reads for which there is no CPU time.
+	// and the reads that their clients have abandoned.
 	RefusalHandler    http.Handler
 	GetMaxConnections func() int
 	// TrustedProxies may start a connection with a header of the PROXY protocol.
@@ -63,8 +63,6 @@ type Server struct {
 	tlsConfig    *tls.Config // nil without HTTPS
 	http1, http2 protocolServer
 	windows      windowBudget
-	backlog      readBacklog
-	barrier      pollBarrier
 	isDraining   atomic.Bool
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -76,12 +74,8 @@ func Listen(address string, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	barrier, err := newPollBarrier()
-	if err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
 	s := &Server{
-		config: config, listener: listener, barrier: barrier, backlog: readBacklog{waitForPass: barrier.waitForPass},
+		config: config, listener: listener,
 		handshakes:  newHandshakeQueue(runtime.GOMAXPROCS(0)),
 		connections: newConnectionSet(config.GetMaxConnections, config.Registerer),
 	}
@@ -215,10 +209,8 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 			r.Body = countedBody{r.Body, c.limitedInput, r.Context()}
 		}
 	}
-	if c.isRefused || c.isReadRefused {
-		handler = s.config.RefusalHandler
-	}
 	if c.isRefused {
+		handler = s.config.RefusalHandler
 		w.Header().Set("Connection", "close")
 	}
 	handler.ServeHTTP(w, r)
@@ -255,7 +247,6 @@ func (s *Server) Close() {
 	s.cancel()
 	s.listener.Close()
 	s.connections.closeAll()
-	_ = s.barrier.close() // It fails only if it is repeated.
 }
 
 // streamListener gives net/http the connections that it must serve.
