@@ -86,6 +86,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Disks from before a loss or a restore](design/loss-history.md)
 - [The cost of an upload](design/upload-batching.md)
 - [Sending an upload](design/upload.md)
+- [Uploads beside reads](design/uploads-beside-reads.md)
 - [The verifying edge](design/verifying-edge.md)
 - [Whole copies](design/whole-copies.md)
 - [Credit on paths with jitter](design/write-credit.md)

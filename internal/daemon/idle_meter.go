@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"sync"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/cpuquota"
@@ -25,14 +26,19 @@ func (m *idleMeter) addSample(next idleSample) time.Duration {
 	return m.idleTime
 }
 
-// newIdleTimeReader returns a bandwidth.CoreMeter.ReadIdleTime. It is not safe for concurrent use.
+// newIdleTimeReader returns an rpc.Config.ReadIdleTime.
 func newIdleTimeReader() func() time.Duration {
 	quota := cpuquota.GetOwn()
 	if quota.CoreCount == 0 {
 		return readIdleTime
 	}
-	var meter idleMeter
+	var (
+		mutex sync.Mutex
+		meter idleMeter
+	)
 	return func() time.Duration {
+		mutex.Lock()
+		defer mutex.Unlock()
 		return meter.addSample(idleSample{time.Now(), readIdleTime(), time.Duration(float64(quota.ReadUsage()) / quota.CoreCount)})
 	}
 }

@@ -113,7 +113,9 @@ func runServingProcess(
 			return err
 		}
 		p.network = rpc.NewTLSNetwork(p.identity)
-		p.endpoint = rpc.NewEndpoint(rpc.Config{Network: p.network, Logger: p.logger, Registerer: p.registry})
+		p.endpoint = rpc.NewEndpoint(rpc.Config{
+			Network: p.network, Logger: p.logger, Registerer: p.registry, ReadIdleTime: newIdleTimeReader(),
+		})
 		defer p.endpoint.Close()
 		return run(ctx, serviceCtx, p)
 	})

@@ -13,7 +13,10 @@ func (s *transferStep) countQuorumGroups() int {
 	}
 	count := s.maxQuorumGroupCount
 	for ; count < len(s.groupStartTimes) && hasQuorum(count); count++ {
-		s.uploader.backlog.addCredit(s.groupStartTimes[count])
+		// Time that was yielded to reads earns none, or the pauses would multiply that slowdown.
+		if startTime := s.groupStartTimes[count]; !s.uploader.config.Client.Endpoint.GetUploadPacer().HasDelayedSince(startTime) {
+			s.uploader.backlog.addCredit(startTime)
+		}
 	}
 	// A failed transfer or a new epoch can undo a quorum.
 	for s.maxQuorumGroupCount = count; count > 0 && !hasQuorum(count-1); {

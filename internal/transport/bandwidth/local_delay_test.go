@@ -27,3 +27,36 @@ func TestLocalDelayOmitsTheSeparateQueuesOfOtherConnections(t *testing.T) {
 		require.Zero(t, writeOnce(&mockQueue{}).LocalDelay)
 	})
 }
+
+type countingSocket struct {
+	mockSocket
+	callCount int
+}
+
+func (s *countingSocket) GetBacklog() int {
+	s.callCount++
+	return s.mockSocket.GetBacklog()
+}
+
+func TestWritesBesideSeparateQueuesShareMeasurementsOfTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		uplink := NewUplink()
+		defer uplink.Close()
+		slowSocket := &countingSocket{mockSocket: mockSocket{queue: &mockQueue{bytesPerSecond: 1e5}}}
+		const writeCount = 100
+		for index := range writeCount {
+			sender := &Sender{Socket: &mockSocket{queue: &mockQueue{}}}
+			if index == 0 {
+				sender.Socket = slowSocket
+			}
+			grant := uplink.RequestWrite(sender, Urgency{Class: ClassWrite}, minQuantum)
+			require.Equal(t, minQuantum, grant.Size)
+			if index == 0 {
+				slowSocket.writeBytes(grant.Size)
+			}
+			uplink.FinishWrite(sender, grant, grant.Size, false)
+			time.Sleep(100 * time.Microsecond)
+		}
+		require.Less(t, slowSocket.callCount, writeCount/10)
+	})
+}

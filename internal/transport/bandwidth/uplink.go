@@ -190,7 +190,10 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	now := time.Now()
 	if !s.isChosen {
 		u.queue.putWaiter(s, head)
-		u.measureBacklog(now)
+		// Beside separate queues, a connection without a backlog does not depend on the measurement, which visits every socket.
+		if s.backlog.size > 0 || !u.overtaking.hasSeparateQueues(head.Class, now) || now.Sub(u.meter.measuredAt) >= quantumTime {
+			u.measureBacklog(now)
+		}
 		if next, excessSize := u.getNext(now); next != s || excessSize > u.getHysteresis(head.Class, now) {
 			u.setTimer(now, 0)
 			return Grant{}
@@ -204,7 +207,7 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	if grant.Size < min(size, MaxWriteSize) && u.isIndivisible(head, now) {
 		grant.Size, grant.IsIndivisible = min(size, MaxWriteSize), true
 	}
-	if head.Class == ClassWrite && u.meter.size > 0 {
+	if head.Class == ClassWrite && u.meter.size > 0 && now.Sub(u.overtaking.overtakingTime) >= probeInterval {
 		grant.probeTime, u.overtaking.probeTime = now, now
 	}
 	u.queue.chargeBytes(head.Class, grant.Size)

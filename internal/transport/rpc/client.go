@@ -60,6 +60,9 @@ func (e *Endpoint) startCall(call *PendingCall, target Target, request Request) 
 	if request.Class >= bandwidth.ClassCount {
 		return fmt.Errorf("rpc: request has the unknown class %d", request.Class)
 	}
+	if request.Class == ClassRead {
+		e.uploadPacer.MarkRead()
+	}
 	key := e.getRouteKey(target, request.Class)
 	key.index = cmp.Or(key.index, request.ConnectionIndex)
 	client, err := e.getClient(key, request.SkipsBackoff)

@@ -68,6 +68,7 @@ type connection struct {
 
 	queuedSize     int // unsent bytes of messages
 	queuedReadSize int // this connection's share of Endpoint.queuedReadSize
+	admittedSize   int // unsent bytes that the UploadPacer has admitted
 	// Offsets count the body bytes of messages since the connection began.
 	sentOffset, creditOffset, announcedOffset int64
 	announcedClass                            Class

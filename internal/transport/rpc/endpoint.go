@@ -24,7 +24,7 @@ type Config struct {
 	Registerer prometheus.Registerer // nil registers no metrics
 	// Now is the wall clock of the priorities. nil means time.Now.
 	Now func() time.Time
-	// ReadIdleTime is that of bandwidth.CoreMeter.
+	// ReadIdleTime is that of bandwidth.CoreMeter and bandwidth.UploadPacer. It must be safe for concurrent use.
 	ReadIdleTime func() time.Duration
 }
 
@@ -41,6 +41,7 @@ type Endpoint struct {
 	uplink         *bandwidth.Uplink
 	downlink       *bandwidth.Downlink
 	pacer          bandwidth.BackgroundPacer
+	uploadPacer    bandwidth.UploadPacer
 	queuedReadSize atomic.Int64 // of reply parts, on all connections
 	routes         routeTable
 	totalUsage     sharedUsage
@@ -70,6 +71,7 @@ func NewEndpoint(config Config) *Endpoint {
 	if e.now == nil {
 		e.now = time.Now
 	}
+	e.uploadPacer.ReadIdleTime = config.ReadIdleTime
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
@@ -87,6 +89,10 @@ func NewEndpoint(config Config) *Endpoint {
 		Name: "gimbal_rpc_handover_limit_bytes_per_second",
 		Help: "Rate that busy cores leave to incoming handover and repair; 0 while they set no limit.",
 	}, e.pacer.GetLimit)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gimbal_rpc_upload_limit_bytes_per_second",
+		Help: "Rate that busy cores leave to outgoing uploads; 0 while they set no limit.",
+	}, e.uploadPacer.GetLimit)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.goroutines.Go(e.runTicker)
 	return e
@@ -120,6 +126,9 @@ func (e *Endpoint) SetHandoverFloor(share float64) {
 
 // GetBackgroundPacer returns the pacer of all work that yields cores to reads.
 func (e *Endpoint) GetBackgroundPacer() *bandwidth.BackgroundPacer { return &e.pacer }
+
+// GetUploadPacer returns the pacer of the requests of ClassWrite.
+func (e *Endpoint) GetUploadPacer() *bandwidth.UploadPacer { return &e.uploadPacer }
 
 // WaitForCores returns once the BackgroundPacer admits one optional call or batch of size bytes. The error is that of ctx.
 func (e *Endpoint) WaitForCores(ctx context.Context, size int) error {

@@ -249,6 +249,7 @@ func (s *serverConnection) handleFrame(reader *frameReader, f *frame) error {
 	if f.kind == frameRequest {
 		call.incoming = newIncomingMessage(f)
 		if f.class == ClassRead {
+			s.endpoint.uploadPacer.MarkRead()
 			s.endpoint.pacer.Meter.AddSample(s.conn.GetReadDelay())
 		}
 	}

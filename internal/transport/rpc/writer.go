@@ -96,6 +96,24 @@ func (c *connection) getSendableSize() int {
 	return int(min(int64(c.queuedSize), max(c.creditOffset+bandwidth.StandingCredit-c.sentOffset, 0)))
 }
 
+// waitForSendableSize is getSendableSize, but for the requests of uploads it returns only bytes that the UploadPacer has
+// admitted. The writer holds the mutex, which it releases meanwhile.
+func (c *connection) waitForSendableSize() int {
+	size := c.getSendableSize()
+	if size <= bandwidth.MaxUnscheduledSize || c.lane != ClassWrite || c.queue[0].isReply {
+		return size
+	}
+	// A write that waits for the uplink has been admitted, and must not miss its turn there.
+	if size = min(size, bandwidth.MaxWriteSize); size > c.admittedSize && !c.isWaiting {
+		missingSize := size - c.admittedSize
+		c.mutex.Unlock()
+		c.endpoint.uploadPacer.WaitForWrite(c.endpoint.ctx, missingSize)
+		c.mutex.Lock()
+		c.admittedSize = size
+	}
+	return min(c.getSendableSize(), c.admittedSize)
+}
+
 // writeFrames writes batches until the rest must wait for the uplink or for credit.
 func (c *connection) writeFrames() {
 	uplink := c.endpoint.uplink
@@ -103,7 +121,7 @@ func (c *connection) writeFrames() {
 	defer c.mutex.Unlock()
 	c.stopFlushTimer()
 	for c.err == nil {
-		size, permit := c.getSendableSize(), bandwidth.Grant{}
+		size, permit := c.waitForSendableSize(), bandwidth.Grant{}
 		switch {
 		case size > bandwidth.MaxUnscheduledSize:
 			permit = uplink.RequestWrite(&c.sender, c.queue[0].urgency, size)
@@ -116,6 +134,7 @@ func (c *connection) writeFrames() {
 			break
 		}
 		batch := c.buildBatch(size, permit.LocalDelay)
+		c.admittedSize = max(c.admittedSize-size, 0)
 		c.mutex.Unlock()
 		err := c.writeBatch(batch, permit.IsIndivisible)
 		c.mutex.Lock()
