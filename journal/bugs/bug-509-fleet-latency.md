@@ -49,3 +49,6 @@ whose VM is starved still refuses its reads, which failed up to 0.2% of a contro
 Refusals now yield the cores, which lets such a gateway recover in more cases, but not in all ([overload.md](../design/overload.md#the-gateway)).
 
 At `0416ac3d`, `fleet` passed on two seeds, and failed 0.84% of its reads on a third, nearly all at one starved gateway. [Its table](../benchmarks/fleet-breakdown.md#the-third-table) has the figures.
+
+Two causes have since been removed, as bugs [7820](bug-7820-backlog-outlasts-a-shortage-of-cores.md) and [7821](bug-7821-gateway-serves-abandoned-reads.md). A storm of retries at a starved gateway still lasts,
+also with [four further policies](../design/overload.md#a-starved-gateways-hidden-queue).

@@ -63,3 +63,71 @@ A refusal would have to take under 10 µs, which its two system calls exceed.
 
 **The memory is mostly garbage.** A collapsed gateway with 5,800 connections and a cache of 100 MB had 110 MB of stacks and a heap of 576 MB, after only six collections. The [collector's rule](http-server.md#the-collector) allows four times the scanned
 memory, up to the unused `--read-memory`. The runs that recovered had 200 to 260 MiB beyond the cache, against 260 to 475 before. The rule is unchanged, since more collections would take the cycles that such a gateway lacks.
+
+## A cluster that loses half of its cores
+
+[Bug 7820](../bugs/bug-7820-backlog-outlasts-a-shortage-of-cores.md). The runs are `half-cores --scale 0.2 --set duration=20s --skip-control` with a smaller corpus: 22 nodes and 8 gateways on four cores.
+
+**The bisection found no commit.** One run each on one seed gave 3,994 refusals at `81d8f49` (in `full`), 5,763 at `baaf5187`, 17,975 at `56871b9c^` and 11,636 at `7991b41b`. That is the order that was reported.
+But `7991b41b` gave 50,019 with a smaller corpus and 10% of steal time, and never recovered. The cluster has two stable states, so a few percent of CPU time decide between them, and single runs cannot rank commits.
+No commit between the two suspects changes admission or hedges. Whether one of them adds those few percent is not known.
+
+**The trace of the second state,** in an instrumented build. The gateways' run queues were short, but their fetches from the nodes took 3 to 8 s, and one second more in every two. Three loops kept it so:
+
+1. **A late timer leaves an uplink idle.** A node queues 4 ms of data, and on full cores its timer was 2 to 3 ms late on average. So the links lost capacity just when they had a backlog.
+2. **The window did not bound the nodes' queue.** It dropped every fetch that a later one had overtaken by 200 ms, as stuck on a fault. A fill from a peer's cache overtakes all of them.
+3. **Waiting took the cores.** The fetches' loops took 9.4 of the gateways' 40 CPU s, with 850,000 refusals of the hedge budget. The 5,000 refusals of reads per second took most of the rest.
+
+The ablation ran six variants side by side on 32 cores, each on four. They were 85 to 95% busy before the event, far above the scenario's 75%, so most runs never recovered. Failed reads in %:
+
+| Variant | Scale 0.24 | 0.27 | 0.3 | Mean |
+|---|---|---|---|---|
+| Before | 43, 45 | 53, 49 | 58, 56 | 51 |
+| 2 and 3 fixed | 40, 34 | 47, 51 | 61, 49 | 47 |
+| **Also 1** | 1.8, 32 | 40, 45 | 49, 53 | 37 |
+| 2 and 3, and a wait of 200 ms instead of 50 after a refusal | 0.5, 45 | 47, 44 | 52, 48 | 39 |
+| The same with 500 ms | 16, 13 | 47, 49 | 61, 54 | 40 |
+| 1, 2, 3, 200 ms, and the backlog and timeouts of the next section | 0.2, 18 | 37, 45 | 47, 51 | 33 |
+
+- **The longer wait is not adopted.** Where links are the limit, it would keep four times as many reads in their retries, and so lengthen the recovery. That is calculated, not measured.
+- **The adopted rule for 1** allows six times the lateness beyond 1 ms. The trial allowed four times all of it, which would also have lengthened the queue of an idle host. The rule for 3 now starts after 250 ms.
+- **Cost.** On full cores, a node's link can hold up to 42 ms more that it cannot reorder. While the nodes have a queue, a fetch that is stuck on a fault stays in the window for twice that queue longer.
+
+The adopted changes against `main` before them, alternately, on six cores of a busy machine:
+
+| | Seed 7: before | After | Seed 8: before | After |
+|---|---|---|---|---|
+| Steal time, % | 5.2 | 4.2 | 5.1 | 2.9 |
+| Failed reads, % | 0 | 0 | 28.8 | 0.86 |
+| Refusals | 798 | 414 | 42,403 | 2,842 |
+| Slowest refusal, ms | 841 | 824 | 892 | 849 |
+| Last refusal after the cores' return, s | 3 | 1 | over 10 | 2 |
+
+Both pairs had less steal time after the changes, which flatters them. One run of `live --scale 0.2 --duration 20s` then had a `live_ratio` of 2.38, with 79% of the cores busy and 4% of steal time.
+At `d74b435e`, another seed had 1.40 with 72% and 0.3%. Neither scenario has been run at full size. `overload --scale 0.2` still recovers in 2 s.
+
+## A starved gateway's hidden queue
+
+[Bug 7821](../bugs/bug-7821-gateway-serves-abandoned-reads.md). The runs are `fleet --scale 0.02` without events, with `gateway_cores=1` and a `gateway_throttle`, while another process takes that core for 1 to 3 s.
+
+The gateway's handlers took 10 to 150 ms, but requests had waited 1.3 s in their sockets, and 3 to 4 s in the accept queue. The queue is the poller's ready list. Every step of a fetch waits in it too, so fetches took 2 to 5 s,
+and were hedged. About a third of the requests came from clients that had left. The gateway now takes a request's age from the kernel, refuses the abandoned ones, and counts up to 200 ms of it against the deadline.
+That saves no read in a storm: after a pause of 3 s, 4,214 of 7,987 failed, against 3,456 before (one run each, at 9 and 10% of steal time).
+
+**Not adopted: a backlog behind the fetches,** in the commit "Try a backlog of reads behind the fetches of a starved gateway". It parks each request, and starts eight per pass of the poller. Fetches then take 25 ms in any storm,
+whole copies keep serving (8,584 against 2,779), and late requests fall from 335 to 4,902 to at most 160. After a short pause it refuses almost nothing (3 against 2,736). But it fails no fewer reads once the retries have begun:
+
+| Failed reads of 8,000, by seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before | 0 | 1,058 | 0 | 4,004 | 0 | 24 |
+| Oldest first, and a refusal after 0.7 to 0.9 s | 0 | 3,301 | 0 | 3,817 | 0 | 1,366 |
+| **No refusal for 1.5 to 1.8 s** | | 0 | 0 | 0 | | |
+
+The steal time varied from 1 to 13%. The last row breaks the promise of a status within 1 s, and shows what that promise costs: the first refusals start the storm. Other trials, once each, after a pause of 3 s, failed 50 to 65% of the reads, against 39 to 49% before:
+
+- **Newest first.** The gateway served 1,000 reads/s of the 800 that arrived, but probably mostly to layers whose caller had timed out.
+- **Connections whose last read succeeded go first,** to tell first attempts from retries. Retries take those connections from the pool too.
+- **Timeouts, the window and refusals scale with the measured age of requests.** Late requests did not fall.
+- **No window at all,** under a lasting throttle: 110,000 of 123,000 requests were hedged, and 80% of the reads failed.
+
+So the obstacle above stands. An attempt on a new connection costs about 90 µs here, and a read 400 µs.

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/base/ewma"
 )
 
 // journal/design/bandwidth.md has the measurements behind these values.
@@ -33,6 +35,13 @@ const (
 	minTimerDelay      = 500 * time.Microsecond
 	// reservationTime is how long a write in progress counts as backlog. A longer one is blocked by its peer.
 	reservationTime = time.Millisecond
+	// On busy cores the timer is late, and the link would run idle meanwhile. So reads may also queue latenessFactor times
+	// its mean lateness beyond normalLateness, which is the resolution of the runtime's timers. See
+	// journal/design/overload.md.
+	latenessFactor              = 6
+	normalLateness, maxLateness = time.Millisecond, 8 * time.Millisecond
+	latenessWeight              = 1.0 / 8
+	latenessTimeConstant        = time.Second
 )
 
 // getQuantum returns the bytes that a link of bytesPerSecond carries in duration, or about minSize if that is more.
@@ -67,6 +76,9 @@ type Uplink struct {
 	timer        *time.Timer
 	reservedSize int // granted and not yet written
 	reservedAt   time.Time
+	// timerDueAt is when the timer should fire, and lateness the mean seconds by which it misses that.
+	timerDueAt time.Time
+	lateness   ewma.DecayingValue
 }
 
 // Grant permits one write.
@@ -130,7 +142,8 @@ func (u *Uplink) getHysteresis(class Class, now time.Time) int {
 		return 0
 	}
 	_, threshold := u.getLimits(class, now)
-	return max(getQuantum(u.meter.rate, quantumTime, minReadBacklog)-threshold, 0)
+	lateSeconds := max(u.lateness.GetValue(now, latenessTimeConstant)-normalLateness.Seconds(), 0)
+	return max(getQuantum(u.meter.rate, quantumTime, minReadBacklog)-threshold, 0) + int(latenessFactor*lateSeconds*u.meter.rate)
 }
 
 // getBacklog returns the bytes that class waits for. Those of less urgent lanes do not count: they are at most one
@@ -258,6 +271,7 @@ func (u *Uplink) setTimer(now time.Time, minDelay time.Duration) {
 	if _, excessSize := u.getNext(now); excessSize > 0 {
 		minDelay = max(minDelay, minTimerDelay, min(u.meter.getDrainTime(excessSize), maxQuantumTime))
 	}
+	u.timerDueAt = now.Add(minDelay)
 	u.timer.Reset(minDelay)
 }
 
@@ -266,6 +280,7 @@ func (u *Uplink) resumeWaiter() {
 	u.mutex.Lock()
 	var chosen *Sender
 	if now := time.Now(); len(u.queue.waiters) > 0 {
+		u.lateness.AddSample(now, latenessTimeConstant, min(max(now.Sub(u.timerDueAt), 0), maxLateness).Seconds(), latenessWeight)
 		u.measureBacklog(now)
 		if next, excessSize := u.getNext(now); excessSize <= 0 {
 			chosen, next.isChosen = next, true
