@@ -42,7 +42,7 @@ type Config struct {
 	// IsUploading reports whether a gateway is still sending a pair of the blob to this node.
 	IsUploading func(blob.ID) bool
 	// SlowSourceTimeout is the time from the start of an epoch in which a slow source must deliver, or be bypassed by
-	// repair. 0 means until the committee's deadline.
+	// repair. 0 means until the committee's deadline, and no time for the pairs with symbols behind a slow link.
 	SlowSourceTimeout time.Duration
 }
 
@@ -75,9 +75,11 @@ type Backfiller struct {
 
 // New returns a Backfiller that does nothing until Run.
 func New(config Config) *Backfiller {
+	queue := newPairQueue()
+	queue.awaitsSlowLinks = config.SlowSourceTimeout > 0
 	return &Backfiller{
 		Config: config, scanSignal: make(chan struct{}, 1), dispatchSignal: make(chan struct{}, 1),
-		progressReports: rate.NewLimiter(rate.Every(progressReportInterval), 1), queue: newPairQueue(),
+		progressReports: rate.NewLimiter(rate.Every(progressReportInterval), 1), queue: queue,
 		partitions:   make([]partitionState, config.Params.PartitionCount),
 		extraSources: map[assignment.Slot]committee.NodeID{},
 	}

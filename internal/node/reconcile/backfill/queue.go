@@ -120,6 +120,8 @@ type pairQueue struct {
 	risk        riskEstimate
 	// repairDueAt is when maxRepairPause ends.
 	repairDueAt time.Time
+	// awaitsSlowLinks means that Config.SlowSourceTimeout applies to all pairs.
+	awaitsSlowLinks bool
 	// slowBatchLength is the most pairs that one repair takes from a slow source.
 	slowBatchLength int
 	// awaitSequence is the highest of any pair.

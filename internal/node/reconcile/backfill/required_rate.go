@@ -72,7 +72,7 @@ func (q *pairQueue) estimateFetchedSize(pair *missingPair) float64 {
 // of the epoch.
 func (q *pairQueue) hasPendingPairs() bool {
 	for _, from := range q.sources {
-		if !from.isSlow() {
+		if !from.wasSlow {
 			return true
 		}
 	}

@@ -68,7 +68,9 @@ func TestOnlyASlowSourceLeavesTheDownlinkToOptionalWork(t *testing.T) {
 	require.False(t, q.hasPendingPairs())
 	q.pushPairs([]*missingPair{pair}, []committee.NodeID{"n1"}, false)
 	require.True(t, q.hasPendingPairs())
-	q.sources["n1"].hasSlowLink = true
+	q.setLinkRates(q.sources["n1"], 600_000, 6_000_000)
+	require.False(t, q.hasPendingPairs())
+	q.setLinkRates(q.sources["n1"], 600_000, 0) // The usual rate is now that of this source.
 	require.False(t, q.hasPendingPairs())
 	q.pushPairs([]*missingPair{pair}, nil, false)
 	require.True(t, q.hasPendingPairs())

@@ -73,6 +73,10 @@ type source struct {
 	windowBytes              int64
 	windowTime, silentTime   time.Duration
 	hasSlowRate, hasSlowLink bool
+	// The usual rates approach those of a slow source once the others have finished. So wasSlow stays set, and
+	// hasSlowedLink does until the source reports slowLinkRatio times slowedLinkRate, its rate when it became slow.
+	wasSlow, hasSlowedLink bool
+	slowedLinkRate         int
 	// meanRate is a moving average of the windows, in bytes per second.
 	meanRate float64
 	// isLate means that the source would not deliver its pairs in time; see findLateSources.
@@ -185,6 +189,10 @@ func (q *pairQueue) setLinkRates(from *source, sourceRate, ownRate int) {
 		q.usualLinkRate.addSample(sourceRate)
 	}
 	from.hasSlowLink = sourceRate > 0 && sourceRate < max(ownRate, int(q.usualLinkRate))/slowLinkRatio
+	if from.hasSlowLink && !from.hasSlowedLink {
+		from.wasSlow, from.slowedLinkRate = true, sourceRate
+	}
+	from.hasSlowedLink = from.hasSlowLink || from.hasSlowedLink && sourceRate > 0 && sourceRate < slowLinkRatio*from.slowedLinkRate
 }
 
 // runningMedian approaches the median of its samples by an eighth for each, so that no single peer can move it far.
@@ -214,6 +222,7 @@ func (q *pairQueue) measureRates(elapsed time.Duration) {
 		rate := int(float64(from.windowBytes) / from.windowTime.Seconds())
 		from.hasSlowRate = rate <= int(q.usualRate)/slowRateRatio ||
 			len(q.sources) == 1 && from.silentTime.Seconds() > maxSilentShare*from.windowTime.Seconds()
+		from.wasSlow = from.wasSlow || from.hasSlowRate
 		from.meanRate = ewma.UpdateMean(cmp.Or(from.meanRate, float64(rate)), float64(rate), 1.0/8)
 		if from.windowBytes, from.windowTime, from.silentTime = 0, 0, 0; rate > 0 {
 			q.usualRate.addSample(rate)
@@ -233,11 +242,16 @@ func (s *source) isSlow() bool { return s.hasSlowRate || s.hasSlowLink }
 // shouldBypass reports whether repair should take over pairs of s. If all sources are late, the cause is elsewhere.
 func (s *source) shouldBypass() bool { return s.isLate && s.isSlow() }
 
-// findUnrequestedStream returns the last stream that has unrequested pairs, or nil.
-func (s *source) findUnrequestedStream() *stream {
+func isAnyPair(*missingPair) bool { return true }
+
+// hasSymbols reports whether the repair of pair transfers about its size, and not f + 1 times that.
+func hasSymbols(pair *missingPair) bool { return !pair.layout.IsLean }
+
+// findUnrequestedStream returns the last stream with an unrequested pair that matches, or nil.
+func (s *source) findUnrequestedStream(matches func(*missingPair) bool) *stream {
 	for _, streams := range [][]*stream{s.waiting, s.running} {
 		for _, candidate := range slices.Backward(streams) {
-			if len(candidate.pairs) > 0 {
+			if slices.ContainsFunc(candidate.pairs, matches) {
 				return candidate
 			}
 		}
@@ -245,22 +259,28 @@ func (s *source) findUnrequestedStream() *stream {
 	return nil
 }
 
-// takeSlowPairs removes and returns unrequested pairs of one slot from a slow and late source, until their first groups have
-// maxSize bytes.
+// takeSlowPairs removes and returns unrequested pairs of one slot, until their first groups have maxSize bytes. They are
+// any pairs of a slow and late source, or those with symbols of a source whose link is slow.
 func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
 	for _, from := range q.sources {
+		matches := isAnyPair
 		if !from.shouldBypass() {
-			continue
+			if matches = hasSymbols; !from.hasSlowedLink || q.awaitsSlowLinks {
+				continue
+			}
 		}
-		last := from.findUnrequestedStream()
+		last, size := from.findUnrequestedStream(matches), 0
 		if last == nil {
 			continue
 		}
-		for size := 0; size < maxSize && len(pairs) < q.slowBatchLength && len(last.pairs) > 0; last.pairs = last.pairs[1:] {
-			pair := last.pairs[0]
-			pair.hasSlowSource = true
-			pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
-		}
+		last.pairs = slices.DeleteFunc(slices.Clone(last.pairs), func(pair *missingPair) bool {
+			isTaken := size < maxSize && len(pairs) < q.slowBatchLength && matches(pair)
+			if isTaken {
+				pair.hasSlowSource = true
+				pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
+			}
+			return isTaken
+		})
 		if len(last.pairs) == 0 {
 			from.waiting = slices.DeleteFunc(from.waiting, func(other *stream) bool { return other == last })
 		}

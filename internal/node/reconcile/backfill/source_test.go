@@ -29,6 +29,7 @@ func startStream(queue *pairQueue, blobSize int64, states ...pairState) (*source
 
 func TestLateSourceWithSlowLinkLosesItsQueueAndItsFirstAttempts(t *testing.T) {
 	queue, now := newPairQueue(), time.Now()
+	queue.awaitsSlowLinks = true
 	from, running := startStream(queue, 60_000, stateUntried, stateFailed, stateUntried)
 	first := queue.takeCall(t.Context(), from, running, now)
 	retry := queue.takeCall(t.Context(), from, running, now)

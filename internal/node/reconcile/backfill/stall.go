@@ -157,7 +157,7 @@ func (q *pairQueue) cancelSlowCalls(now time.Time) {
 		if idleCount <= 0 {
 			timeout *= busyTimeoutRatio
 		}
-		isLast, isCancelled := idleCount > 0 && from.findUnrequestedStream() == nil, false
+		isLast, isCancelled := idleCount > 0 && from.findUnrequestedStream(isAnyPair) == nil, false
 		for call := range from.calls {
 			switch canYield := isLast && !call.hasRetry; {
 			case now.Sub(wait.GetLaterTime(call.startedAt, from.deliveredAt)) > timeout, canYield && from.isStalled:
