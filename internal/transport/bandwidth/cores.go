@@ -30,6 +30,8 @@ const (
 	baselineTimeConstant = 1500 * time.Millisecond
 	// minReadCost is the cost of a read, in the unit of CallCost. It is low, so that background work is rather overrated.
 	minReadCost = 3 * CallCost / 2
+	// idleCost is added to the reads' cost, so that a node without reads does not attribute the utilization to its polls.
+	idleCost = 128 * CallCost
 )
 
 // CoreMeter measures the core delay: the mean time from the arrival of a read's request in the kernel until the
@@ -114,7 +116,7 @@ func (m *CoreMeter) updateWeight(now time.Time) {
 func (m *CoreMeter) updateBaseline(now time.Time) {
 	sampleWeight := 1 - math.Exp(-now.Sub(m.readAt).Seconds()/baselineTimeConstant.Seconds())
 	m.meanBusyShare = ewma.UpdateMean(m.meanBusyShare, 1-m.idleShare, sampleWeight)
-	readCost := minReadCost + m.readCost.AddTerm(now, baselineTimeConstant, float64(m.newReadCost))
+	readCost := idleCost + m.readCost.AddTerm(now, baselineTimeConstant, float64(m.newReadCost))
 	backgroundCost := m.backgroundCost.AddTerm(now, baselineTimeConstant, float64(m.newBackgroundCost))
 	m.newReadCost, m.newBackgroundCost = 0, 0
 	m.baselineBusyShare = min(max(m.baselineBusyShare, m.meanBusyShare*readCost/(readCost+backgroundCost)), m.meanBusyShare)

@@ -25,3 +25,18 @@ func TestIdleCoresDiscountTheCoreDelay(t *testing.T) {
 		})
 	}
 }
+
+// Bug 6181: a standby node's polls made it take all utilization for background work.
+func TestNodeWithoutReadsLearnsItsBaseline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bootTime := time.Now().Add(-time.Hour)
+		meter := CoreMeter{ReadIdleTime: func() time.Duration { return time.Since(bootTime) / 4 }}
+		for range 40 {
+			time.Sleep(250 * time.Millisecond)
+			meter.AddBackgroundWrite(100)
+			meter.GetPacingDelay()
+		}
+		meter.AddSample(maxCoreDelay)
+		require.InEpsilon(t, targetIdleRatio*float64(targetCoreDelay), float64(meter.GetPacingDelay()), 0.2)
+	})
+}
