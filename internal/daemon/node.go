@@ -21,7 +21,7 @@ type NodeConfig struct {
 
 	Listen string `default:":7410" placeholder:"HOST:PORT" help:"Address for gateways and other nodes (default: ${default})."`
 
-	SlowSourceTimeout time.Duration `placeholder:"DURATION" help:"Time that a slow node may take to hand over its slots to this one. If it would take longer, they are rebuilt from the other shards (default: until the handover's deadline)."`
+	SlowSourceTimeout time.Duration `placeholder:"DURATION" help:"Time that a slow node may take to hand over its slots to this one. If it would take longer, they are rebuilt from the other shards (default: until the handover's deadline, but a slow link keeps only lean blobs)."`
 
 	IsDataDirectoryAdopted bool `name:"adopt-data-dir" help:"Declare that a data directory of format 1, which names no owner, is this node's. Needed for one start."`
 }

@@ -11,3 +11,5 @@
 - **Test.** `TestRebuildOfAZoneKeepsTheLatency`.
 
 **At `0416ac3d`,** `rebuild --scale 0.25` had a ratio of 2.09 on one seed. Two more were void, at 20% steal time. See [the fourth benchmarks](../benchmarks/fourth-benchmarks.md).
+
+**With [pacing by idle cores](../design/pacing-by-idle-share.md),** one run at full size in `lean` had ratios of 1.83 and 1.93. Cores that other programs share were not measured.

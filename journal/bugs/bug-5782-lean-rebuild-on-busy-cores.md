@@ -22,3 +22,5 @@ On 4 cores, 84 to 89% busy during the rebuild, it was 1.3 to 2.99, where `full` 
 [The comparison](../design/lean-layout.md#the-default) has the figures.
 
 **At `0416ac3d`,** `rebuild-node --scale 0.25` had a ratio of 2.11 on one seed. Two more were void at 20% steal time, with 6.69 and 3.61. See [the fourth benchmarks](../benchmarks/fourth-benchmarks.md).
+
+**With [pacing by idle cores](../design/pacing-by-idle-share.md),** one run at a scale of 0.2 restored twice as much as before, with a ratio of 2.5 in its first 20 s. Both runs had steal time.

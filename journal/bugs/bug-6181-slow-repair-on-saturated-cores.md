@@ -1,6 +1,6 @@
 # Bug 6181: recovery is very slow on saturated cores
 
-- **Status:** fixed for the first observation. The other two have the same minimum rate, and [`handover-cores`](../benchmarks/fourth-benchmarks.md) still misses its target. The sizing guide says so.
+- **Status:** fixed, though `handover-cores` still misses its target. The second observation was not repeated.
 - **Found by** three observations, which may have different causes. The second has no test.
   1. [Nodes that missed 22 writes](../reviews/lean-default.md) still had `missing_data` after 5 minutes on 2 saturated cores.
   2. [In fault checks](../reviews/routed-reads-and-delegation.md) at a machine load over 300, a wiped node still lacked about 320 pairs after 2 minutes.
@@ -28,5 +28,9 @@ With the delay in the four nodes' own meters instead, 22 blobs of 4 MiB + 1 took
 
 **Not built.** Below about 350 KB a decode is cheaper than symbols, at 23 calls against 44, and would serve all of a node's shards of the blob. A batch over several slots needs a new request.
 
-**The third observation is open.** A standby node gets one report of its sources' core delay for each call, and those decay in between, so its baseline stays 0 and its target 1 ms.
-`TestStandbyNodeLeavesItsMinimumRateBesideASteadyCoreDelay` is an expected failure. It passes with 78efe4be, which holds the reports, and [was removed](../design/epoch-start.md) because its effect on a launch is unknown.
+**The third observation** came from a standby node that compared its sources' core delay with its own baseline of 0, and from a rate that each high sample lowered. The senders now relate the delay to their idle cores,
+and the minimum follows the remaining bytes. [The design entry](../design/pacing-by-idle-share.md) has the traces, results and costs.
+
+**Tests.** `TestBackgroundWorkTakesMostOfTheIdleCores` replaces the expected failure, whose fixed report of 3 ms now means saturated cores. Also `TestShortBurstsDoNotHoldTheRateAtItsMinimum`, `TestNodeWithoutReadsLearnsItsBaseline`,
+`TestPacerLimitFollowsTheRemainingBytes`, `TestSharedDecodeQueriesOnlyIncompleteSlots` and `TestSourceWithASlowLinkKeepsOnlyItsLeanPairs`.
+Beside ten busy loops on five cores, `TestTrafficSurvivesTenRotationsAndFiveFailures` passes in 396 s. Its longest rotation takes 81 s, of the 180 that it allows.
