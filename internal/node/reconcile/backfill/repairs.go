@@ -96,7 +96,7 @@ func (q *pairQueue) takeRepairBatch() (batch []queuedGroup) {
 	}
 	if len(q.repairs) > 0 {
 		batch = q.risk.takeRiskiestBatch(&q.repairs, maxRepairBatchSize)
-	} else if batch = startRepairs(q.takeSlowPairs(maxRepairBatchSize)); len(batch) == 0 {
+	} else if batch = startRepairs(q.takeSlowPairs()); len(batch) == 0 {
 		return nil
 	}
 	q.repairCount++

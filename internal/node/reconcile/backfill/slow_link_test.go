@@ -17,18 +17,18 @@ func TestSourceWithASlowLinkKeepsOnlyItsLeanPairs(t *testing.T) {
 	for _, pair := range leanPairs {
 		pair.layout = pair.layout.WithLean(true)
 	}
-	require.Empty(t, queue.takeSlowPairs(maxRepairBatchSize))
+	require.Empty(t, queue.takeSlowPairs())
 
 	queue.setLinkRates(from, 600_000, 6_000_000)
 	queue.setLinkRates(from, 5_000_000, 6_000_000)
-	require.Empty(t, queue.takeSlowPairs(maxRepairBatchSize), "the link has recovered")
+	require.Empty(t, queue.takeSlowPairs(), "the link has recovered")
 
 	queue.setLinkRates(from, 600_000, 6_000_000)
 	queue.setLinkRates(from, 600_000, 0) // No faster link is left for a comparison.
 	queue.awaitsSlowLinks = true
-	require.Empty(t, queue.takeSlowPairs(maxRepairBatchSize), "SlowSourceTimeout is set")
+	require.Empty(t, queue.takeSlowPairs(), "SlowSourceTimeout is set")
 	queue.awaitsSlowLinks = false
-	require.Equal(t, expected, queue.takeSlowPairs(maxRepairBatchSize))
-	require.Empty(t, queue.takeSlowPairs(maxRepairBatchSize))
+	require.Equal(t, expected, queue.takeSlowPairs())
+	require.Empty(t, queue.takeSlowPairs())
 	require.Equal(t, leanPairs, running.pairs)
 }

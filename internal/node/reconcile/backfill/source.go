@@ -259,9 +259,9 @@ func (s *source) findUnrequestedStream(matches func(*missingPair) bool) *stream 
 	return nil
 }
 
-// takeSlowPairs removes and returns unrequested pairs of one slot, until their first groups have maxSize bytes. They are
+// takeSlowPairs removes and returns unrequested pairs of one slot, until their first groups fill a batch. They are
 // any pairs of a slow and late source, or those with symbols of a source whose link is slow.
-func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
+func (q *pairQueue) takeSlowPairs() (pairs []*missingPair) {
 	for _, from := range q.sources {
 		matches := isAnyPair
 		if !from.shouldBypass() {
@@ -274,7 +274,7 @@ func (q *pairQueue) takeSlowPairs(maxSize int) (pairs []*missingPair) {
 			continue
 		}
 		last.pairs = slices.DeleteFunc(slices.Clone(last.pairs), func(pair *missingPair) bool {
-			isTaken := size < maxSize && len(pairs) < q.slowBatchLength && matches(pair)
+			isTaken := size < maxRepairBatchSize && len(pairs) < q.slowBatchLength && matches(pair)
 			if isTaken {
 				pair.hasSlowSource = true
 				pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
