@@ -9,6 +9,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Admission and coalescing](design/admission.md)
 - [One decision for each read](design/audience-scopes.md)
 - [One pacer for handover and repair](design/background-pacing.md)
+- [Pacing by idle cores and remaining bytes](design/pacing-by-idle-share.md)
 - [Sharing links between reads and handover](design/bandwidth.md)
 - [The gateway's cache](design/cache.md)
 - [The CPU time of a fill](design/cheap-fills.md)
