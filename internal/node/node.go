@@ -184,7 +184,7 @@ func (n *Node) runService(ctx context.Context, client *wire.Client) (err error) 
 		Codec: s.codec, IsUploading: s.uploads.isUploading, PendingTimeout: config.PendingTimeout,
 		WaitForCommits: s.commitLocks.waitBeforeSync, SlowSourceTimeout: config.SlowSourceTimeout,
 	})
-	s.copyKeeper = copykeeper.New(s.reconciler.Node, s.copies, s.codec)
+	s.copyKeeper = copykeeper.New(s.reconciler.Node, s.reconciler.Backfiller, s.copies, s.codec)
 
 	var waitGroup sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)

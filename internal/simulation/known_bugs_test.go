@@ -67,7 +67,7 @@ func (n *nodeHost) limitDiskSize(totalBytes int64) (stop func()) {
 	return startGoroutine(func(ctx context.Context) {
 		for wait.Sleep(ctx, 20*time.Millisecond) {
 			availableBytes := totalBytes
-			for _, path := range listAllFiles(memory, storeDirectory+"/segments") {
+			for _, path := range append(listAllFiles(memory, storeDirectory+"/segments"), listAllFiles(memory, storeDirectory+"/copies")...) {
 				if info, err := memory.Stat(path); err == nil {
 					availableBytes -= info.Size()
 				}

@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/gimbal/internal/erasure"
 	"github.com/vanterra/gimbal/internal/node/copystore"
 	"github.com/vanterra/gimbal/internal/node/reconcile/assignment"
+	"github.com/vanterra/gimbal/internal/node/reconcile/backfill"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
 	"github.com/vanterra/gimbal/internal/wire"
 	"github.com/vanterra/gimbal/internal/wire/lease"
@@ -30,9 +31,10 @@ const (
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
-	node     *assignment.Node
-	copies   *copystore.Store
-	repairer *repair.Repairer
+	node       *assignment.Node
+	backfiller *backfill.Backfiller
+	copies     *copystore.Store
+	repairer   *repair.Repairer
 
 	// hasGateway is closed by the first ExchangeLeases. Until then no copy is built, since it would get no lease.
 	hasGateway     chan struct{}
@@ -54,10 +56,10 @@ type Keeper struct {
 }
 
 // New returns a Keeper that does nothing until Run.
-func New(node *assignment.Node, copies *copystore.Store, codec *erasure.Codec) *Keeper {
+func New(node *assignment.Node, backfiller *backfill.Backfiller, copies *copystore.Store, codec *erasure.Codec) *Keeper {
 	factory := promauto.With(node.Registerer)
 	return &Keeper{
-		node: node, copies: copies, repairer: repair.New(node, codec),
+		node: node, backfiller: backfiller, copies: copies, repairer: repair.New(node, codec),
 		hasGateway: make(chan struct{}), leaseRequests: make(chan blob.Record, wire.MaxLeaseBatchSize),
 		scannedShards: make([]atomic.Pointer[committee.ShardSet], node.Params.PartitionCount),
 		copyBytes:     make([]atomic.Int64, node.Params.PartitionCount),

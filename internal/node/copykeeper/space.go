@@ -22,7 +22,8 @@ func (l spaceLimits) allowsCopies(copyBytes, storedBytes, freeBytes int64) bool 
 }
 
 func (k *Keeper) hasRoom(limits spaceLimits, usage store.Usage) bool {
-	return !usage.IsFull() && limits.allowsCopies(k.GetCopyBytes(), usage.StoredBytes, usage.FreeBytes)
+	copyBytes := k.GetCopyBytes()
+	return !usage.IsFull() && limits.allowsCopies(copyBytes, usage.StoredBytes, k.backfiller.GetSpareBytes(usage, copyBytes))
 }
 
 // GetCopyBytes estimates the disk space of all copies.

@@ -59,8 +59,11 @@ func (u Usage) IsFull() bool { return u.isFull }
 var errWriteTimeout = fmt.Errorf("a write has not completed within %s", writeTimeout)
 
 // HasRoomForPair reports whether a pair of layout can be written before the disk is full.
-func (u Usage) HasRoomForPair(layout blob.Layout) bool {
-	return u.FreeBytes-getStoredLength(layout) > u.minFreeBytes
+func (u Usage) HasRoomForPair(layout blob.Layout) bool { return u.GetRoomAfterPair(layout) > 0 }
+
+// GetRoomAfterPair returns the bytes that can be written after a pair of layout. The result is negative if the pair does not fit.
+func (u Usage) GetRoomAfterPair(layout blob.Layout) int64 {
+	return u.FreeBytes - getStoredLength(layout) - u.minFreeBytes
 }
 
 // diskMonitor tracks the free space and whether writes succeed.

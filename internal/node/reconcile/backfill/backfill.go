@@ -251,7 +251,7 @@ func (b *Backfiller) prepareAttempt(pair *missingPair) error {
 	if b.IsUploading(pair.id) {
 		return errUploading
 	}
-	// The first attempt is always made, because whole copies yield their space only as the disk fills.
+	// The first attempt is always made. If it fails, whole copies yield their space; see GetSpareBytes.
 	if wasRefused && !b.Store.GetUsage().HasRoomForPair(pair.layout) {
 		return store.ErrFull
 	}
