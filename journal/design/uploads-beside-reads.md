@@ -97,5 +97,12 @@ On cores that are over 88% busy, uploads beside reads take longer, whatever keep
 Where uploads take most of the cores the rate oscillates: in virtual time beside reads of 10%, they get 71% of the cores instead of 78%.
 Nodes on other machines than the gateway's are not protected.
 
-Uploads alone are not paced. `gimbal-lab peers` at a scale of 0.3 on 6 shared cores, alternately: 100 MB at 182, 239 and 225 MB/s against 138, 192 and 224 at 7991b41b, and 200 KB at 226, 189 and 295 a second against
-290, 219 and 312. The newer build also has the reservation, which takes an upload from 15 or 16 fsyncs to 23 to 28.
+Uploads alone are not paced. `gimbal-lab peers` at a scale of 0.3 on 6 shared cores; the last two rows alternated, and the first ran earlier:
+
+| Build | 200 KB, uploads/s | Their CPU time, ms | fsyncs | 100 MB, MB/s |
+|---|---|---|---|---|
+| 7991b41b, before both fixes and the reservation | 290, 219, 312 | 17.9, 18.9, 17.0 | 15 to 16 | 138, 192, 224 |
+| The pacer's parent | 300, 313, 308 | 18.6, 17.8, 18.2 | 23 to 25 | 249, 243, 221 |
+| With the pacer | 275, 309, 300 | 19.4, 18.2, 18.5 | 23 to 25 | 214, 256, 221 |
+
+Small uploads took 2 to 4% more CPU time in each pair, which is within the spread of one build.
