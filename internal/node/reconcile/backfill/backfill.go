@@ -252,8 +252,14 @@ func (b *Backfiller) prepareAttempt(pair *missingPair) error {
 		return errUploading
 	}
 	// The first attempt is always made. If it fails, whole copies yield their space; see GetSpareBytes.
-	if wasRefused && !b.Store.GetUsage().HasRoomForPair(pair.layout) {
-		return store.ErrFull
+	if wasRefused {
+		if !b.Store.GetUsage().HasRoomForPair(pair.layout) {
+			return store.ErrFull
+		}
+		// LacksSpace would otherwise count the part that this attempt writes twice.
+		b.mutex.Lock()
+		delete(b.queue.refusedPairs, pair)
+		b.mutex.Unlock()
 	}
 	return nil
 }

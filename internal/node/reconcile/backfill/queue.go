@@ -102,7 +102,7 @@ type pairQueue struct {
 	untriedCount  int
 	// failedCount is the pairs in any other state.
 	failedCount int
-	// refusedPairs is the tracked pairs of which an attempt has failed with store.ErrFull.
+	// refusedPairs is the tracked pairs of which an attempt has failed with store.ErrFull, until one starts with room.
 	refusedPairs map[*missingPair]bool
 	// waiting is the pairs whose next attempt has not started.
 	waiting []*missingPair
