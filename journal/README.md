@@ -152,6 +152,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [S3's write paths and HTTP layer (model-tested)](reviews/s3-writes.md)
 - [Signed tokens, takedown per owner and accounting (model-tested)](reviews/signed-tokens.md)
 - [Review of sites](reviews/sites.md)
+- [Test of stalled sources, full disks and long leases](reviews/stalled-sources-and-long-leases.md)
 - [Three suspected faults of the store](reviews/store-leads.md)
 - [A test of the lifted limits](reviews/test-growth.md)
 - [Third test of the tombstone floor (model-tested)](reviews/tombstone-floor-archives.md)
