@@ -55,6 +55,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The planner](design/planner.md)
 - [One age for the policy](design/policy-age.md)
 - [Rare failures, and the limits that remain](design/rare-failures.md)
+- [The cost of a read](design/read-cost.md)
 - [CPU time of a routed read](design/read-cpu-fleet.md)
 - [CPU time of a cold read](design/read-cpu.md)
 - [One deadline, fair admission and paced streams](design/read-path.md)
