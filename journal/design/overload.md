@@ -106,6 +106,16 @@ The adopted changes against `main` before them, alternately, on six cores of a b
 Both pairs had less steal time after the changes, which flatters them. One run of `live --scale 0.2 --duration 20s` then had a `live_ratio` of 2.38, with 79% of the cores busy and 4% of steal time.
 At `d74b435e`, another seed had 1.40 with 72% and 0.3%. Neither scenario has been run at full size. `overload --scale 0.2` still recovers in 2 s.
 
+**A launch without a shortage may have become slower in `live`.** These pairs have `--scale 0.2`, a smaller corpus and runs of 12 to 20 s. They give the background's p99 in ms, and the steal time in %:
+
+| | Before | After |
+|---|---|---|
+| `live`, three pairs | 255 (1.6), 250 (1.4), 511 (4.3) | 330 (4.2), 265 (6.6), 636 (4.1), the last with 31 refusals |
+| `busy-cores`, two pairs | 96 (1.3), 86 (4.1) | 75 (0.8), 52 (3.0) |
+
+The first pair had a `live_ratio` of 1.49 and 2.38. A quiet machine has to tell the steal time from the changes, of which the window's rule is the likeliest cause.
+One further run of `busy-cores` after them, with its control runs, had a ratio of 3.9 at 8.7% of steal time. Nothing was done for [bug 5740](../bugs/bug-5740-launch-on-busy-cores.md) itself.
+
 ## A starved gateway's hidden queue
 
 [Bug 7821](../bugs/bug-7821-gateway-serves-abandoned-reads.md). The runs are `fleet --scale 0.02` without events, with `gateway_cores=1` and a `gateway_throttle`, while another process takes that core for 1 to 3 s.
