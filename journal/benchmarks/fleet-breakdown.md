@@ -214,3 +214,10 @@ at healthy gateways too; which side gave way first was not isolated. 120 generat
 - **The second peak is gone.** The nodes still take 20 to 50 more cores for four seconds after the epoch arrives, and the median generator's p99 does not move then.
 - **A copy costs its many small writes.** A node spends 7% of its time on reading copies, and 35% on sending, most of it after a wake-up by the uplink's pacer.
 - **A gateway's memory is the collector's target,** which doubles the cache too: 191 MB were live, and the target was 334 MB.
+
+## The question for the fifth full run
+
+Since the fourth, a gateway [decides on copies by the kernel's round trip](../bugs/bug-7840-gateway-never-starts-to-read-copies.md), a copy is [one write](../design/read-cost.md), the collector keeps less garbage, and handover has
+[a new pacer](../design/pacing-by-idle-share.md). The first and third were shown only in virtual time and by arithmetic, since one machine has neither a starved VM nor 2,400 connections for each gateway.
+
+Does `fleet` keep its "must hold" on VMs as they come, and with a selection? Is `fleet-routed` valid with generators on VMs of their own, and at what rate does it give way?
