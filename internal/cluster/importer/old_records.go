@@ -50,7 +50,7 @@ func (m *importer) listRecords(partition int, indexes map[string]recordSource) (
 			}
 		}
 	}
-	return slices.DeleteFunc(selectCurrentRecords(records), func(record blob.Record) bool {
+	return slices.DeleteFunc(selectCurrentRecords(current.Losses, records), func(record blob.Record) bool {
 		isOmitted := isOld(record) && !isTrusted[record]
 		if isOmitted && record.IsLive(m.Now()) && current.MayHaveLost(&record) {
 			m.unrestorableIDs[record.ID] = true

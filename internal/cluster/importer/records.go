@@ -106,7 +106,7 @@ func (m *importer) importPartition(ctx context.Context, partition int, indexes m
 // reportShortenedRecords reports the references that would end earlier than their owners were told before the loss. Only
 // a gateway can sign the later expiry again. No call of an owner may be running.
 func (m *importer) reportShortenedRecords(path string) {
-	for _, record := range selectCurrentRecords(slices.Collect(maps.Keys(m.shortenedRecords))) {
+	for _, record := range selectCurrentRecords(m.cluster.committee.Load().Losses, slices.Collect(maps.Keys(m.shortenedRecords))) {
 		expiry := "never"
 		if expiryTime := record.GetExpiryTime(); expiryTime != nil {
 			expiry = expiryTime.Format(time.RFC3339)
@@ -134,19 +134,23 @@ func (m *importer) setIndexOutcomes(tombstones, references []blob.Record, unveri
 	}
 }
 
-// selectCurrentRecords returns the sorted records that no other of records replaces, without reservations.
-func selectCurrentRecords(records []blob.Record) []blob.Record {
+// selectCurrentRecords returns the sorted records that no other of records replaces, without reservations. Like an index, it
+// orders two records by the losses between them before their ranks.
+func selectCurrentRecords(losses blob.Losses, records []blob.Record) []blob.Record {
+	replacesRecord := func(record, other blob.Record) bool {
+		return losses.Invalidates(&record, &other) || record.Includes(other) && !losses.Invalidates(&other, &record)
+	}
 	highest := map[blob.Position]blob.Record{}
 	for _, record := range records {
-		if known, isKnown := highest[record.GetPosition()]; !record.IsReservation && (!isKnown || record.Supersedes(known)) {
+		if known, isKnown := highest[record.GetPosition()]; !record.IsReservation && (!isKnown || replacesRecord(record, known)) {
 			highest[record.GetPosition()] = record
 		}
 	}
 	records = records[:0]
 	for _, position := range slices.SortedFunc(maps.Keys(highest), blob.ComparePositions) {
 		deletion, isDeleted := highest[blob.Position{ID: position.ID, Key: blob.AllReferences.GetKey()}]
-		if !isDeleted || !deletion.Obsoletes(highest[position]) {
-			records = append(records, highest[position])
+		if record := highest[position]; !isDeleted || record == deletion || !replacesRecord(deletion, record) {
+			records = append(records, record)
 		}
 	}
 	return records
