@@ -62,8 +62,8 @@ func (m *manifestFile) isRemoved(fileSystem vfs.FS) bool {
 }
 
 // restoreFile writes the manifest again if it satisfies isRemoved, and gives files the new one. The caller syncs the directory.
-func (m *manifestFile) restoreFile(fileSystem vfs.FS, files *trackedFiles) error {
-	return m.runLocked(func() error {
+func (m *manifestFile) restoreFile(fileSystem vfs.FS, files *trackedFiles) (isRestored bool, err error) {
+	err = m.runLocked(func() error {
 		if m.isClosed || !m.isRemoved(fileSystem) {
 			return nil
 		}
@@ -81,19 +81,25 @@ func (m *manifestFile) restoreFile(fileSystem vfs.FS, files *trackedFiles) error
 			return errors.Join(err, copied.Close())
 		}
 		_ = m.File.Close() // The copy has its content.
-		m.File = copied
+		m.File, isRestored = copied, true
 		files.replaceInfo(m.name, info)
 		return nil
 	})
+	return isRestored, err
 }
 
 // restoreManifest writes the latest manifest again if another program has removed it, and reports whether it is linked. While
 // that fails, the store refuses writes.
 func (d *database) restoreManifest() (isLinked bool) {
-	manifest := d.fs.files.getManifest()
-	if !d.fs.retryOperation(func() error { return manifest.restoreFile(d.fs.FS, &d.fs.files) }) || !d.fs.files.isManifestLinked(d.fs) {
-		return false
+	for !d.fs.files.isManifestLinked(d.fs) { // The copy can be removed too.
+		manifest, isRestored := d.fs.files.getManifest(), false
+		if !d.fs.retryOperation(func() (err error) {
+			isRestored, err = manifest.restoreFile(d.fs.FS, &d.fs.files)
+			return err
+		}) || !isRestored && manifest == d.fs.files.getManifest() {
+			return false
+		}
+		d.logger.Warn("restored a file of the index that another program has removed", "path", manifest.name)
 	}
-	d.logger.Warn("restored a file of the index that another program has removed", "path", manifest.name)
 	return d.fs.retryOperation(func() error { return durable.SyncDirectory(d.fs.FS, d.path) })
 }

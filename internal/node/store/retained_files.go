@@ -59,6 +59,11 @@ func (r *retainedFiles) addFile(fileSystem vfs.FS, name string) {
 	} else if !isMarker(name) {
 		return
 	}
+	r.setFile(name, file)
+}
+
+// setFile takes ownership of file, which may be nil.
+func (r *retainedFiles) setFile(name string, file vfs.File) {
 	r.forgetFile(name)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -117,7 +122,7 @@ func (r *retainedFiles) restoreFile(fileSystem vfs.FS, name string) (isRestored 
 	case isMarker(name):
 		return true, durable.CreateEmptyFile(fileSystem, name)
 	case file == nil:
-		return false, fs.ErrNotExist
+		return false, errors.New("the table was not open")
 	}
 	content, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if _, isListed = r.swapFile(name, file); !isListed {
@@ -140,7 +145,9 @@ func (d *database) restoreRemovedFiles() error {
 		if d.fs.isFrozen() || !d.fs.files.isManifestLinked(d.fs) {
 			return nil
 		}
-		if isRestored, err := d.fs.retained.restoreFile(d.fs.FS, name); err != nil {
+		if isRestored, err := d.fs.retained.restoreFile(d.fs.FS, name); errors.Is(err, fs.ErrNotExist) {
+			continue // The incomplete copy was removed too. The next call writes another.
+		} else if err != nil {
 			return fmt.Errorf("restore %s, which another program has removed: %w", name, err)
 		} else if isRestored {
 			d.logger.Warn("restored a file of the index that another program has removed", "path", name)

@@ -260,9 +260,13 @@ func (f *retryFile) SyncTo(int64) (bool, error) { return false, nil }
 // Preallocate does nothing: Pebble would reserve 110% of a memtable for each WAL.
 func (f *retryFile) Preallocate(int64, int64) error { return nil }
 
-// Close ignores the error of the descriptor: Pebble has synced whatever it relies on.
+// Close ignores the error of the descriptor: Pebble has synced whatever it relies on. That of a table stays open, since another
+// program may have removed its path since Create.
 func (f *retryFile) Close() error {
-	f.fs.retryOperation(f.writeChunks)
+	if f.fs.retryOperation(f.writeChunks); f.isTable {
+		f.fs.retained.setFile(f.name, f.File)
+		return nil
+	}
 	_ = f.File.Close()
 	f.fs.retained.addFile(f.fs.FS, f.name)
 	return nil
