@@ -12,7 +12,9 @@ func TestTimeYieldedToReadsEarnsNoPauseCredit(t *testing.T) {
 		pacer := h.uploader.config.Client.Endpoint.GetUploadPacer()
 		pacer.ReadIdleTime = func() time.Duration { return time.Hour }
 		for range 10 {
-			pacer.MarkRead()
+			for range 100 {
+				pacer.MarkRead()
+			}
 			pacer.WaitForWrite(t.Context(), 0)
 			time.Sleep(100 * time.Millisecond)
 		}

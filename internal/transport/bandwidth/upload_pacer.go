@@ -19,8 +19,10 @@ const (
 	uploadControlInterval = 50 * time.Millisecond
 	// The rate changes by at most maxUploadRateStep of itself in one interval.
 	maxUploadRateStep = 0.5
-	// readMemoryTime is how long after a read uploads are paced.
-	readMemoryTime = time.Second
+	// Each call of a read extends the pacing by pacingTimePerRead, to at most readMemoryTime from now. So uploads lose
+	// time in proportion to the reads that gain, and little beside a few reads on cores that other programs keep busy.
+	pacingTimePerRead = 2 * time.Millisecond
+	readMemoryTime    = time.Second
 	// minUploadRatePerThread, in bytes/s for each of GOMAXPROCS, takes about 1% of the cores. While uploads wait, it
 	// doubles in each uploadFloorDoublingTime, up to maxUploadFloorFactor times. That is also the initial rate.
 	minUploadRatePerThread  = 500e3
@@ -38,7 +40,7 @@ type UploadPacer struct {
 	// ReadIdleTime is that of CoreMeter. If it is nil or returns 0, nothing is paced.
 	ReadIdleTime func() time.Duration
 
-	hasNewRead atomic.Bool // since sampleTime
+	newReadCount atomic.Int64 // since sampleTime
 
 	mutex sync.Mutex
 	// rate is in bytes/s, or 0 if there is no limit. Each write counts as CallCost more bytes than it has.
@@ -48,16 +50,17 @@ type UploadPacer struct {
 	sampleCost                  float64 // the lower of the two at sampleTime
 	wasLimiting                 bool    // a write has waited since sampleTime
 	// floorSeconds rises while writes wait, and falls as fast otherwise.
-	floorSeconds                     float64
-	idleTime                         time.Duration
-	sampleTime, updateTime, readTime time.Time
-	waitTime                         time.Time // when a write last had to wait
+	floorSeconds           float64
+	idleTime               time.Duration
+	sampleTime, updateTime time.Time
+	pacingEndTime          time.Time
+	waitTime               time.Time // when a write last had to wait
 }
 
 // MarkRead records that the process sends or serves a read.
 func (p *UploadPacer) MarkRead() {
-	if !p.hasNewRead.Load() {
-		p.hasNewRead.Store(true)
+	if p.newReadCount.Load() < int64(readMemoryTime/pacingTimePerRead) {
+		p.newReadCount.Add(1)
 	}
 }
 
@@ -115,11 +118,11 @@ func (p *UploadPacer) updateState() {
 }
 
 func (p *UploadPacer) updateRate(now time.Time, elapsed time.Duration) {
-	if p.hasNewRead.Swap(false) {
-		p.readTime = now
-	}
+	// The new reads pay for the elapsed time first. Otherwise those of a long time without uploads would add up.
+	earnedTime := time.Duration(p.newReadCount.Swap(0)) * pacingTimePerRead
+	p.pacingEndTime = now.Add(min(max(p.pacingEndTime.Sub(p.sampleTime), 0)+earnedTime-elapsed, readMemoryTime))
 	previousIdleTime := p.idleTime
-	if p.idleTime = 0; now.Sub(p.readTime) < readMemoryTime {
+	if p.idleTime = 0; p.pacingEndTime.After(now) {
 		p.idleTime = p.ReadIdleTime()
 	}
 	if p.idleTime == 0 || previousIdleTime == 0 {

@@ -25,6 +25,12 @@ const uploadCoreRate = 100
 
 func getMinUploadRate() float64 { return minUploadRatePerThread * float64(runtime.GOMAXPROCS(0)) }
 
+func markReads(pacer *UploadPacer, count int) {
+	for range count {
+		pacer.MarkRead()
+	}
+}
+
 func newUploadCores() *uploadCores {
 	c := &uploadCores{idleTime: time.Hour, updateTime: time.Now()}
 	c.pacer.ReadIdleTime = func() time.Duration {
@@ -42,7 +48,7 @@ func (c *uploadCores) runFor(duration time.Duration, readShare float64) (rate fl
 	c.readShare = readShare
 	for startTime := time.Now(); time.Since(startTime) < duration; writeCount++ {
 		if readShare > 0 {
-			c.pacer.MarkRead()
+			markReads(&c.pacer, 100)
 		}
 		c.addElapsedTime()
 		c.pacer.WaitForWrite(context.Background(), size)
@@ -94,7 +100,7 @@ func TestUploadPacerAdmitsWritesInOrderWithinTheMaximumWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := &UploadPacer{ReadIdleTime: func() time.Duration { return time.Hour }}
 		for range 10 {
-			pacer.MarkRead()
+			markReads(pacer, 100)
 			pacer.WaitForWrite(t.Context(), 0)
 			time.Sleep(uploadControlInterval)
 		}
@@ -119,5 +125,22 @@ func TestUploadPacerAdmitsWritesInOrderWithinTheMaximumWait(t *testing.T) {
 		require.True(t, pacer.HasDelayedSince(startTime))
 		require.False(t, pacer.HasDelayedSince(time.Now()))
 		require.InDelta(t, maxUploadWaitTime, time.Since(startTime), float64(uploadControlInterval))
+	})
+}
+
+func TestFewReadsDoNotSlowUploadsOnCoresThatAnotherProgramFills(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := &UploadPacer{ReadIdleTime: func() time.Duration { return time.Hour }}
+		markReads(pacer, 10_000) // Reads from long before the upload do not count.
+		time.Sleep(time.Minute)
+		startTime := time.Now()
+		for index := range 5000 {
+			if index%200 == 0 {
+				markReads(pacer, 22)
+			}
+			pacer.WaitForWrite(t.Context(), int(uploadCoreRate*getMinUploadRate()/1000))
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, time.Since(startTime), 5500*time.Millisecond)
 	})
 }

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,7 +33,12 @@ func TestUploadsYieldBusyCoresOnlyWhileTheirSenderReads(t *testing.T) {
 			require.Greater(t, float64(sentSize.Load()), 0.7*float64(downlinkRate))
 		}
 		requireFullRate()
+		var readers sync.WaitGroup
+		for range 9 { // With the next, about 1,000 reads a second.
+			readers.Go(func() { s.measureReads(1, &sentSize) })
+		}
 		_, rate := s.measureReads(1, &sentSize)
+		readers.Wait()
 		require.Positive(t, rate)
 		require.Less(t, rate, 0.5*float64(downlinkRate))
 		requireFullRate()
