@@ -16,33 +16,36 @@ const tombstoneRetention = 2 * wire.FreshnessWindow
 // them: sources, which receive no commit, and up to f owners. It is safe for concurrent use, and its zero value is empty.
 type Deletions struct {
 	mutex      sync.RWMutex
-	tombstones map[blob.ID]map[blob.Reference]*blob.Record
+	tombstones map[blob.ID]map[blob.Reference][]*blob.Record
 }
 
-// AddTombstone keeps a certified tombstone, or the one of its reference that supersedes it, for tombstoneRetention.
+// AddTombstone keeps a certified tombstone for tombstoneRetention. A higher one of its reference does not replace it, since
+// that may be from before a loss.
 func (d *Deletions) AddTombstone(tombstone blob.Record) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.tombstones == nil {
-		d.tombstones = map[blob.ID]map[blob.Reference]*blob.Record{}
+		d.tombstones = map[blob.ID]map[blob.Reference][]*blob.Record{}
 	}
 	if d.tombstones[tombstone.ID] == nil {
-		d.tombstones[tombstone.ID] = map[blob.Reference]*blob.Record{}
+		d.tombstones[tombstone.ID] = map[blob.Reference][]*blob.Record{}
 	}
-	if known := d.tombstones[tombstone.ID][tombstone.Reference]; known != nil && known.Supersedes(tombstone) {
-		tombstone = *known
-	}
-	d.tombstones[tombstone.ID][tombstone.Reference] = &tombstone
+	byReference := d.tombstones[tombstone.ID]
+	byReference[tombstone.Reference] = append(slices.DeleteFunc(byReference[tombstone.Reference], func(known *blob.Record) bool {
+		return known.GetRank() <= tombstone.GetRank() && known.Epoch <= tombstone.Epoch
+	}), &tombstone)
 	time.AfterFunc(tombstoneRetention, func() { d.removeTombstone(&tombstone) })
 }
 
 func (d *Deletions) removeTombstone(tombstone *blob.Record) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if byReference := d.tombstones[tombstone.ID]; byReference[tombstone.Reference] == tombstone {
-		if delete(byReference, tombstone.Reference); len(byReference) == 0 {
-			delete(d.tombstones, tombstone.ID)
-		}
+	byReference := d.tombstones[tombstone.ID]
+	remaining := slices.DeleteFunc(byReference[tombstone.Reference], func(known *blob.Record) bool { return known == tombstone })
+	if len(remaining) > 0 {
+		byReference[tombstone.Reference] = remaining
+	} else if delete(byReference, tombstone.Reference); len(byReference) == 0 {
+		delete(d.tombstones, tombstone.ID)
 	}
 }
 
@@ -57,14 +60,15 @@ func (d *Deletions) HasBlob(id blob.ID) bool {
 }
 
 // isDeleted reports whether a tombstone in d replaces record. d may be nil.
-func (d *Deletions) isDeleted(record *blob.Record) bool {
+func (d *Deletions) isDeleted(losses blob.Losses, record *blob.Record) bool {
 	if d == nil {
 		return false
 	}
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return slices.ContainsFunc([]blob.Reference{record.Reference, blob.AllReferences}, func(reference blob.Reference) bool {
-		tombstone := d.tombstones[record.ID][reference]
-		return tombstone != nil && tombstone.GetRank() >= record.GetRank()
+		return slices.ContainsFunc(d.tombstones[record.ID][reference], func(tombstone *blob.Record) bool {
+			return losses.Invalidates(tombstone, record) || tombstone.GetRank() >= record.GetRank() && !losses.Invalidates(record, tombstone)
+		})
 	})
 }

@@ -35,7 +35,7 @@ func decideVotes(tally *wire.Tally, id blob.ID, audience blob.Audience, deletion
 		case record == nil && ballot.OpenIntent != nil:
 		case record == nil:
 			absent = append(absent, ballot)
-		case ballot.IsFresh && !deletions.isDeleted(record):
+		case ballot.IsFresh && !deletions.isDeleted(tally.Committee.Losses, record):
 			claims.addClaim(claim{shards: ballot.Shards, liveUntil: record.ExpiresAt, state: wire.GetLiveState(record, committee.AccessFormat)})
 		}
 	}
@@ -56,7 +56,7 @@ func decideVotes(tally *wire.Tally, id blob.ID, audience blob.Audience, deletion
 func listVisibleRecords(tally *wire.Tally, id blob.ID, audience blob.Audience, deletions *Deletions) (records []*blob.Record) {
 	for _, ballot := range tally.Ballots {
 		record := ballot.GetVisibleRecord(audience)
-		if record != nil && record.ID == id && !deletions.isDeleted(record) &&
+		if record != nil && record.ID == id && !deletions.isDeleted(tally.Committee.Losses, record) &&
 			!slices.ContainsFunc(records, func(known *blob.Record) bool { return *known == *record }) {
 			records = append(records, record)
 		}
@@ -205,7 +205,7 @@ func (l *lookup) updateCandidate(tally *wire.Tally, named blob.Reference, now ti
 		tally.AddRecord(l.candidate)
 	}
 	// The gateway's clock may be ahead, or unknown.
-	if highest := tally.GetShownRecord(); highest != nil && l.audience.CanRead(highest) && !l.deletions.isDeleted(highest) {
+	if highest := tally.GetShownRecord(); highest != nil && l.audience.CanRead(highest) && !l.deletions.isDeleted(tally.Committee.Losses, highest) {
 		unexpired = unexpired.Union(l.reported.Load().allClaims.findUnexpired(highest.ExpiresAt))
 		if !highest.IsExpired(now) || unexpired.Count() >= tally.Committee.Params.GetDecodeThreshold() {
 			l.candidate = highest
