@@ -36,6 +36,7 @@ func TestCopyTimeComesFromCopiesUnlessLinksAreLimited(t *testing.T) {
 }
 
 // On a faster link the copy is one indivisible write, which only the kernel lets other connections overtake.
+// TestSliverWaitsForAtMostOneCopyOnItsConnection bounds that wait.
 func TestLaterSliverOvertakesACopyOnALimitedLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const copySize, linkRate, copyTime = 120_000, 12_000_000, 10 * time.Millisecond
@@ -114,4 +115,25 @@ func TestGatewayThatIsShortOfCPUTimeKeepsAskingForCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestGatewayFollowsAChangeOfThePathToTheCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, blob.Params{ShardCount: 4, PartitionCount: 1, StripeSize: blob.DefaultStripeSize}, 4, 200_000)
+		request := Request{ID: c.record.ID, StripeCount: 1, Class: rpc.ClassRead}
+		selectAfterReads := func(roundTrip, replyDelay time.Duration) bool {
+			c.network.SetDelay(roundTrip/2, roundTrip/2)
+			c.editAllNodes(func(b *behavior) { b.statusDelay = replyDelay })
+			for range 10 {
+				c.requireOutcome(nil)
+				time.Sleep(time.Second)
+			}
+			_, isFaster := c.downloader.SelectCopyHolder(request, 4*(roundTrip+replyDelay)+20*time.Millisecond)
+			return isFaster
+		}
+		require.False(t, selectAfterReads(20*time.Millisecond, 0), "a long path")
+		require.True(t, selectAfterReads(2*time.Millisecond, 0), "the path has become short")
+		require.True(t, selectAfterReads(2*time.Millisecond, 20*time.Millisecond), "slivers would take even more CPU time")
+		require.False(t, selectAfterReads(20*time.Millisecond, 0), "the path has changed")
+	})
 }

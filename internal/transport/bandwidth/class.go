@@ -43,8 +43,8 @@ func (c Class) UsesCredits() bool { return c >= ClassWrite }
 type Urgency struct {
 	Class    Class
 	Priority int64
-	// IsIndivisible asks a fast uplink for one write of up to MaxWriteSize; see indivisible.go. It affects no order.
-	IsIndivisible bool
+	// IndivisibleSize is 0, or the bytes that a fast uplink should take in one write; see indivisible.go. It affects no order.
+	IndivisibleSize int
 }
 
 // Compare is negative if u goes before other.

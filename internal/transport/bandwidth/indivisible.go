@@ -12,12 +12,12 @@ const minIndivisibleRate = 15e6
 
 // isIndivisible reports whether the next write for head may exceed the quantum of a limited link.
 func (u *Uplink) isIndivisible(head Urgency, now time.Time) bool {
-	return head.IsIndivisible && u.meter.rate >= minIndivisibleRate && u.meter.isLimited(now)
+	return head.IndivisibleSize > 0 && u.meter.rate >= minIndivisibleRate && u.meter.isLimited(now)
 }
 
 // getOvertakenSize returns the backlog of other connections' indivisible writes that the write of s for head does not wait for.
 func (u *Uplink) getOvertakenSize(s *Sender, head Urgency) int {
-	if head.IsIndivisible || head.Class > ClassRead {
+	if head.IndivisibleSize > 0 || head.Class > ClassRead {
 		return 0
 	}
 	return u.meter.getIndivisibleSize(&s.backlog)

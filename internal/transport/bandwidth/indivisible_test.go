@@ -10,7 +10,7 @@ import (
 
 const testCopySize = 200_000
 
-var copyUrgency = Urgency{Class: ClassRead, IsIndivisible: true}
+var copyUrgency = Urgency{Class: ClassRead, IndivisibleSize: testCopySize}
 
 // runLimitedUplink passes an uplink that has measured bytesPerSecond, and a function that writes once on a new connection.
 func runLimitedUplink(t *testing.T, bytesPerSecond float64, test func(uplink *Uplink, tryWrite func(Urgency, int) int)) {
@@ -48,7 +48,9 @@ func TestOnlySmallReadsOvertakeAnIndivisibleWrite(t *testing.T) {
 
 		time.Sleep(12 * time.Millisecond)
 		require.Zero(t, uplink.MeasureIndivisibleBacklog())
-		require.Equal(t, MaxWriteSize, tryWrite(copyUrgency, 4*testCopySize))
+		require.Equal(t, testCopySize, tryWrite(copyUrgency, 4*testCopySize), "the replies behind the copy are not part of its write")
+		time.Sleep(12 * time.Millisecond)
+		require.Equal(t, MaxWriteSize, tryWrite(Urgency{Class: ClassRead, IndivisibleSize: 4 * testCopySize}, 4*testCopySize))
 	})
 }
 

@@ -217,8 +217,8 @@ func (u *Uplink) RequestWrite(s *Sender, head Urgency, size int) Grant {
 	s.isChosen = false
 	quantum, _ := u.getLimits(head.Class, now)
 	grant := Grant{Size: min(size, quantum, MaxWriteSize), lane: head.Class.GetLane()}
-	if grant.Size < min(size, MaxWriteSize) && u.isIndivisible(head, now) {
-		grant.Size, grant.IsIndivisible = min(size, MaxWriteSize), true
+	if indivisibleSize := min(size, head.IndivisibleSize, MaxWriteSize); grant.Size < indivisibleSize && u.isIndivisible(head, now) {
+		grant.Size, grant.IsIndivisible = indivisibleSize, true
 	}
 	if head.Class == ClassWrite && u.meter.size > 0 && now.Sub(u.overtaking.overtakingTime) >= probeInterval {
 		grant.probeTime, u.overtaking.probeTime = now, now

@@ -76,6 +76,8 @@ type outbox struct {
 	list       *messageList  // the initial memory of messages
 	done       chan struct{} // if not nil, closed once messages is empty
 	hasStarted bool          // a frame of this call was handed to the writer
+	// isIndivisible makes urgency.IndivisibleSize the unsent bytes of messages.
+	isIndivisible bool
 }
 
 // pushMessage queues message behind the earlier ones of its call. The end of a call goes before other calls of its
@@ -129,6 +131,9 @@ func (c *connection) popMessage(box *outbox) {
 
 func (c *connection) addQueuedSize(box *outbox, size int) {
 	c.queuedSize += size
+	if box.isIndivisible {
+		box.urgency.IndivisibleSize += size
+	}
 	if box.isReply && box.urgency.Class == ClassRead && size != 0 {
 		c.queuedReadSize += size
 		c.endpoint.queuedReadSize.Add(int64(size))

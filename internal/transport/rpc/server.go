@@ -163,11 +163,11 @@ func (c *Call) waitUntilSent() error {
 func (c *Call) Flush() { c.server.flush() }
 
 // MarkIndivisible lets a fast uplink take a large reply of ClassRead in one write, which saves its wake-ups. No reply on the
-// same connection can then overtake it, and no cancellation shortens it.
+// same connection can then overtake it, and no cancellation shortens it. It must precede the first part.
 func (c *Call) MarkIndivisible() {
 	c.server.mutex.Lock()
 	defer c.server.mutex.Unlock()
-	c.outbox.urgency.IsIndivisible = c.Class == ClassRead
+	c.outbox.isIndivisible = c.Class == ClassRead
 }
 
 // JoinBatch is for a handler that will share an fsync with others, and so end when they do. Its reply then waits up to
