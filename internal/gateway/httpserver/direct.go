@@ -101,7 +101,7 @@ func (s *Server) serveReads(c *Conn, stream net.Conn) []byte {
 			return input
 		}
 		input, request.RemoteAddr = input[size:], remoteAddress
-		if c.checkRequestAge(); !c.beginRequest() || !s.serveRead(w, request.WithContext(ctx)) {
+		if c.checkRequestAge(); !c.beginRequest() || w.isAbandoned() || !s.serveRead(w, request.WithContext(ctx)) {
 			return nil
 		}
 		c.endRequest()

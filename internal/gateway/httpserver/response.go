@@ -15,6 +15,8 @@ const (
 	// minSharedSize is the smallest write for which the kernel's references cost less than a copy.
 	minSharedSize = 32 << 10
 	unknownLength = -1
+
+	statusLinePrefix = "HTTP/1.1 "
 )
 
 // PageOwner is the owner of memory that a response sends.
@@ -42,6 +44,7 @@ type response struct {
 	header http.Header
 
 	head          []byte // until it is sent
+	hasSentPrefix bool   // statusLinePrefix of the next head
 	hasStatus     bool
 	hasBody       bool
 	hasDeadline   bool
@@ -83,7 +86,12 @@ func (w *response) WriteHeader(status int) {
 	if w.isLast {
 		w.header.Set("Connection", "close")
 	}
-	head := strconv.AppendInt(append(w.head[:0], "HTTP/1.1 "...), int64(status), 10)
+	head := w.head[:0]
+	if !w.hasSentPrefix {
+		head = append(head, statusLinePrefix...)
+	}
+	w.hasSentPrefix = false
+	head = strconv.AppendInt(head, int64(status), 10)
 	head = append(append(head, ' '), http.StatusText(status)...)
 	head = now.UTC().AppendFormat(append(head, "\r\nDate: "...), http.TimeFormat)
 	for name, values := range w.header {

@@ -42,8 +42,7 @@ const (
 type Config struct {
 	// Handler has no deadline for a whole request or response, and must time out on lack of progress.
 	Handler http.Handler
-	// RefusalHandler answers the requests of the connections that arrive when nearly GetMaxConnections() are open,
-	// and the reads that their clients have abandoned.
+	// RefusalHandler answers the requests of the connections that arrive when nearly GetMaxConnections() are open.
 	RefusalHandler    http.Handler
 	GetMaxConnections func() int
 	// TrustedProxies may start a connection with a header of the PROXY protocol.
