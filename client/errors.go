@@ -99,6 +99,7 @@ func newStatusError(response *http.Response) *StatusError {
 	// The status code is the error; a proxy's body need not be JSON.
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 	_ = json.Unmarshal(body, result)
+	result.isFinal = result.Code == "content_lost"
 	return result
 }
 

@@ -493,5 +493,5 @@ components:
           enum:
             [malformed, unauthorized, forbidden, not_found, invalid_manifest, unknown_route, unknown_upload, gateway_silent, method_not_allowed, timeout,
              visibility_conflict, format_not_activated, precondition_failed, too_large,
-             range_not_satisfiable, reservation_required, reservation_overtaken, blocked, overloaded, superseded, unavailable]
+             range_not_satisfiable, reservation_required, reservation_overtaken, blocked, content_lost, overloaded, superseded, unavailable]
         message: {type: string}

@@ -181,6 +181,9 @@ func (g *Gateway) handleAddReference(w *responseWriter, r *http.Request) error {
 	}
 	query.VerifiesPairs = r.Header.Get("X-Verify-Slivers") == "true"
 	certificate, err := g.config.Uploader.AddReference(r.Context(), query.Target, query.Terms)
+	if errors.Is(err, upload.ErrContentLost) && w.caller.IsS3Service { // S3 then deletes an object without waiting for its retention.
+		err = &apiError{http.StatusServiceUnavailable, "content_lost", err.Error()}
+	}
 	return g.finishWrite(w, r, query, http.StatusCreated, certificate, err)
 }
 

@@ -8,4 +8,4 @@
   Another owner for retained content was rejected: its owner could no longer read it by ID.
 - **Test:** `TestS3SignedURLDoesNotReadRetainedContent`, `TestRestoreRevivesAnObjectFromItsRetainedReference`. `TestCatalogFollowsTheModel` now runs the moves.
 - **Cost and limit:** A deletion or replacement causes two more writes to the cluster, one more tombstone and three more transactions, in the background; not timed. The URL works until
-  that move, which `gimbal_s3_unused_references` counts. Orphans, and what an instance of d74b435e deletes during the upgrade, were not moved. Bugs 7555 and 7556 have since changed that, except for d74b435e.
+  that move, which `gimbal_s3_unused_references` counts. Orphans, and what an instance of d74b435e deletes during the upgrade, were not moved. Bugs 7555, 7556 and 7980 have since changed that.

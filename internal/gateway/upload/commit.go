@@ -50,6 +50,8 @@ type commitState struct {
 	repairProgress uint64
 	// idleTime is the highest wire.CommitReply.IdleTime.
 	idleTime time.Duration
+	// missingShards is wire.CommitReply.Missing of the last reply.
+	missingShards committee.ShardSet
 }
 
 // advanceState signs the record and starts the commits, as far as the current state allows.
@@ -108,6 +110,7 @@ func (s *commitStep) startCommit(o *owner) {
 				s.lastError = err
 				return
 			}
+			o.missingShards = reply.Missing
 			// A transfer that ended during the call may have stored what the reply calls missing.
 			if lost := reply.Missing.Intersect(storedBefore); !lost.IsEmpty() {
 				o.stored = o.stored.Subtract(lost)

@@ -54,6 +54,8 @@ var (
 	ErrOverloaded = spool.ErrOverloaded
 	// ErrUnavailable means that there is no certificate. The operation may still take effect.
 	ErrUnavailable = spool.ErrUnavailable
+	// ErrContentLost is the ErrUnavailable of a record whose blob cannot be rebuilt.
+	ErrContentLost = fmt.Errorf("%w: too few shards have the content", ErrUnavailable)
 )
 
 // Config holds the dependencies of an Uploader.

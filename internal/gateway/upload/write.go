@@ -297,9 +297,26 @@ func getAcknowledgedShards(o *owner) committee.ShardSet {
 	return o.acknowledgement.Shards.Subtract(o.uncountedShards)
 }
 
+// isContentLost reports whether a write without content has sent its record to a quorum of shards that have neither a pair nor a source.
+func (w *write) isContentLost() bool {
+	partition, missingCount := w.committee.Params.GetPartition(w.record.ID), 0
+	for _, o := range w.owners {
+		for shard := range o.missingShards.Intersect(o.owned).All() {
+			if len(w.committee.GetSlot(partition, shard).Sources) == 0 {
+				missingCount++
+			}
+		}
+	}
+	return w.content == nil && missingCount >= w.committee.Params.GetQuorum()
+}
+
 func (w *write) describeStall() error {
+	cause := ErrUnavailable
+	if w.isContentLost() {
+		cause = ErrContentLost
+	}
 	err := fmt.Errorf("%w: no progress for %v in epoch %d: %d shards stored and %d acknowledged, quorum is %d",
-		ErrUnavailable, stallTimeout, w.committee.Epoch,
+		cause, stallTimeout, w.committee.Epoch,
 		w.countShards(getStoredShards), w.countShards(getAcknowledgedShards), w.committee.Params.GetQuorum())
 	if w.lastError != nil {
 		err = fmt.Errorf("%w; last error: %w", err, w.lastError)

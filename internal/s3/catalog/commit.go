@@ -188,7 +188,7 @@ func (t *transaction) replaceObject(bucket *Bucket, current, next *Object) error
 	}
 	if current != nil && (next == nil || next.Reference != current.Reference) {
 		released := Reference{current.Reference, current.BlobID, bucket.Owner}
-		if err := t.queueKeyMove(bucket.ID, current.Key, released); err != nil {
+		if err := t.queueKeyMove(bucket.ID, current.Key, released, next == nil || next.BlobID != current.BlobID); err != nil {
 			return err
 		}
 		if err := t.saveGarbage(bucket.Name, released, t.catalog.GetLatestTime()); err != nil {

@@ -19,14 +19,7 @@ func (c *Catalog) keepOrphans(ctx context.Context) error {
 		SELECT reference, blob_id FROM garbage WHERE bucket_name = $2 AND released_at < $3 LIMIT $1)`, "", neverDue); err != nil {
 		return err
 	}
-	return c.visitGarbageSince(ctx, neverDue, func(page []Reference) error {
-		return c.runTransaction(ctx, func(t *transaction) (err error) {
-			for index := 0; index < len(page) && err == nil; index++ {
-				err = t.queueMove(page[index])
-			}
-			return err
-		})
-	})
+	return c.QueueMissingMoves(ctx, neverDue)
 }
 
 // VisitOrphans calls visit with each page of the orphans. One that is being moved has two references.

@@ -33,10 +33,29 @@ func (t *transaction) queueMove(reference Reference) error {
 		reference.getColumns()...)
 }
 
-// queueKeyMove is queueMove for the reference that a write of key has released.
-func (t *transaction) queueKeyMove(bucketID int64, key string, reference Reference) error {
-	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, 0, $4, $5) ON CONFLICT DO NOTHING",
-		append(reference.getColumns(), bucketID, key)...)
+// QueueMissingMoves queues the move of each retention reference that has been garbage since releasedAt or later, and has none.
+func (c *Catalog) QueueMissingMoves(ctx context.Context, releasedAt time.Time) error {
+	return c.visitGarbageSince(ctx, releasedAt, func(page []Reference) error {
+		return c.runTransaction(ctx, func(t *transaction) (err error) {
+			for index := 0; index < len(page) && err == nil; index++ {
+				if strings.HasPrefix(page[index].Name, referencePrefix) {
+					err = t.queueMove(page[index])
+				}
+			}
+			return err
+		})
+	})
+}
+
+// queueKeyMove is queueMove for the reference that a write of key has released. isClaimed means that the write executes the move,
+// which the collector of another instance would only repeat.
+func (t *transaction) queueKeyMove(bucketID int64, key string, reference Reference, isClaimed bool) error {
+	dueAt := dueNow
+	if isClaimed {
+		dueAt = t.catalog.GetEarliestTime().Add(ClaimDuration)
+	}
+	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
+		append(reference.getColumns(), dueAt, bucketID, key)...)
 }
 
 // listMoves returns the references of key that await their moves, except those to the blob of current, which may be nil.

@@ -49,6 +49,12 @@ func isGatewayNotFound(err error) bool {
 	return refusal != nil && refusal.Code == "not_found"
 }
 
+// isContentLost reports whether an add has failed because too few shards have the blob to rebuild it.
+func isContentLost(err error) bool {
+	refusal, _ := errors.AsType[*client.StatusError](err)
+	return refusal != nil && refusal.Code == "content_lost"
+}
+
 // hideProxyNotFound keeps a caller from taking err for a deleted blob.
 func hideProxyNotFound(err error) error {
 	if errors.Is(err, client.ErrNotFound) {

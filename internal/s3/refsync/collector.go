@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -36,6 +37,7 @@ func NewCollector(source *catalog.Catalog, cluster Cluster, retention time.Durat
 func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
 	var moves sync.WaitGroup
 	defer moves.Wait()
+	moves.Go(func() { c.queueMissingMoves(ctx, logger) })
 	moves.Go(func() {
 		queue[catalog.Reference]{
 			concurrency: garbageConcurrency, failureMessage: "moving deleted content to a retained reference failed, and will be retried",
@@ -46,6 +48,17 @@ func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
 		concurrency: garbageConcurrency, failureMessage: "deleting an unused reference failed, and will be retried",
 		getTime: c.catalog.GetEarliestTime, claim: c.claimGarbage, execute: c.deleteGarbage,
 	}.run(ctx, logger)
+}
+
+// queueMissingMoves queues the moves of the retained garbage that has none, such as that of an instance of d74b435e. It retries until ctx ends.
+func (c *Collector) queueMissingMoves(ctx context.Context, logger *slog.Logger) {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = catalog.ClaimDuration {
+		err := c.catalog.QueueMissingMoves(ctx, c.catalog.GetEarliestTime().Add(catalog.ClaimDuration-c.retention))
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		logger.Warn("queueing the moves of deleted content failed, and will be retried", "error", err)
+	}
 }
 
 func (c *Collector) claimGarbage(ctx context.Context, now time.Time, limit int) ([]catalog.Reference, error) {
@@ -94,7 +107,8 @@ func (c *Collector) moveGarbage(ctx context.Context, reference catalog.Reference
 	if err == nil {
 		err = c.cluster.AddReference(ctx, reference.GetRetainedReference(), client.Private, condition)
 	}
-	isReleased := err == nil
+	// No reference to a lost blob gets a certificate. A cache may still serve the blob, so reference must end all the same.
+	isReleased := err == nil || isContentLost(err)
 	if errors.Is(err, errRetentionEnded) {
 		// Another instance may have finished the move, or a failover may have lost the write that released reference.
 		isReleased, err = c.catalog.IsGarbage(ctx, reference)
