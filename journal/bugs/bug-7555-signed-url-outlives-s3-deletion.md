@@ -10,7 +10,7 @@
 - **Cost:** A deletion or replacement waits for two writes to the cluster. So the deletion of a private object now gets 503 while the cluster refuses writes, although it holds by key. An upload of a new key has one more query.
 
 Median milliseconds of 40 sequential requests for 4 KB with SQLite, in three alternating runs on 9 cores that other work saturated. The second row includes the fix of [7525](bug-7525-s3-snapshot-lacks-publication.md).
-The upload and the withdrawal have no further write to the cluster, and why they were slower is not known.
+The upload and the withdrawal have no further write to the cluster, and [a paired measurement](../reviews/hidden-writes-and-s3-moves.md) found the upload no slower.
 
 | | Upload | Replacement | Publication | Withdrawal | Private deletion |
 |---|---|---|---|---|---|
