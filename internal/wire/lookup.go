@@ -79,7 +79,7 @@ func (c *Client) collectVotes(ctx context.Context, tally *Tally, isDecided func(
 			case isSecondRoundDue || !poll.dueTime.After(now):
 				poll.dueTime, poll.requestedAt = time.Time{}, tally.voteCount
 				header := tally.request
-				header.WriteBack = tally.listWriteBack(poll.owned)
+				header.WriteBack = append(tally.listWriteBack(poll.owned), header.WriteBack...)
 				request := Request{Method: MethodLookup, Class: rpc.ClassControl, Header: header}
 				waitGroup.Go(func() {
 					var part rpc.Part

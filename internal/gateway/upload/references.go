@@ -121,7 +121,11 @@ func (u *Uploader) AddReference(ctx context.Context, target Target, terms Terms)
 			}
 			result, err := terms.planReference(tally, readable.Record)
 			result.precondition, result.verifiesPairs = new(readable.Record), terms.VerifiesPairs
-			return result, cmp.Or(err, checkDefaultVisibility(result, target.Reference, readable))
+			if err == nil && checkDefaultVisibility(result, target.Reference, readable) != nil {
+				// Unless a quorum confirms the refusal, the precondition is outdated.
+				err = cmp.Or(u.confirmDefaultVisibility(ctx, result, target, tally.GetReference()), errRestart)
+			}
+			return result, err
 		},
 	}, u.runOperation)
 }
