@@ -12,4 +12,4 @@
 - **Cost.** 24 bytes for each pair that awaits its erasure.
 - **The pair that was cut** stayed at first. The store now finds it in each segment in `lost+found/` whose size has been constant for 5 minutes, and erases it once the node has that pair again or only tombstones of its blob.
   No import can use it, so this loses nothing even after a declared loss. It costs one background scan of each such file per start.
-  The tests are `TestTruncatedPairLeavesLostFoundAfterItsDeletion` and `TestTruncatedPairStaysInLostFoundUntilItIsRebuilt`. Complete pairs remain as [bug 7943](bug-7943-complete-pair-in-a-truncated-segment.md).
+  The tests are `TestTruncatedPairLeavesLostFoundAfterItsDeletion` and `TestTruncatedPairStaysInLostFoundUntilItIsRebuilt`. Complete pairs are [bug 7943](bug-7943-complete-pair-in-a-truncated-segment.md).

@@ -45,10 +45,13 @@ func ScanFile(params blob.Params, file io.ReaderAt, size int64) iter.Seq2[FilePa
 	}
 }
 
+func (p FilePair) getIdentifiedPair() identifiedPair {
+	return identifiedPair{p.ID, Pair{Shard: p.Shard, BlobSize: p.Layout.Size, IsLean: p.Layout.IsLean, location: location{offset: p.Offset}}}
+}
+
 // ReadTransfer is PairReader.ReadTransfer. The error wraps ErrCorrupt if the group is damaged or incomplete.
 func (p FilePair) ReadTransfer(file io.ReaderAt, group int) ([]byte, error) {
-	pair := identifiedPair{p.ID, Pair{Shard: p.Shard, BlobSize: p.Layout.Size, IsLean: p.Layout.IsLean, location: location{offset: p.Offset}}}
-	target := getStoredGroup(p.Layout.Params, pair, group)
+	target := getStoredGroup(p.Layout.Params, p.getIdentifiedPair(), group)
 	stored := make([]byte, target.length)
 	count, err := file.ReadAt(stored, target.offset)
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -28,6 +28,9 @@ type garbageCollector struct {
 	isMigrationPending bool
 	// unknownFileCount is Usage.UnknownFileCount.
 	unknownFileCount atomic.Int64
+	// setAsideIDs is the result of Store.ListSetAsideBlobs, and endedDigests the argument of Store.SetEndedBlobs.
+	setAsideIDs  atomic.Pointer[[]blob.ID]
+	endedDigests atomic.Pointer[map[blob.ID]Digest]
 
 	// Only one of Run's tasks uses each of these.
 	modificationsCheckedAt  time.Time

@@ -29,6 +29,8 @@ type setAsideFile struct {
 	isScanned     bool
 	// truncatedPair is the last pair of the file if that ends within it, and otherwise nil. Its location lacks the segment.
 	truncatedPair *identifiedPair
+	// intactPairs is the complete pairs that are not yet erased.
+	intactPairs []identifiedPair
 }
 
 // eraseTruncatedPairs must not run concurrently with itself.
@@ -40,8 +42,9 @@ func (g *garbageCollector) eraseTruncatedPairs(ctx context.Context) error {
 	fileSystem, directory := g.store.config.FS, g.store.getPath(lostFoundDirectoryName)
 	names, err := fileSystem.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		err = nil
 	}
+	defer g.publishSetAsideBlobs()
 	maps.DeleteFunc(g.setAsideFiles, func(name string, _ *setAsideFile) bool { return !slices.Contains(names, name) })
 	for _, name := range names {
 		if !isSetAsideSegmentName(name) {
@@ -77,9 +80,12 @@ func (g *garbageCollector) checkSetAsideFile(ctx context.Context, path, name str
 	}
 	if !known.isScanned && time.Since(known.unchangedFrom) >= minUnchangedTime {
 		known.isScanned = true
-		if known.truncatedPair, err = g.findTruncatedPair(ctx, path, known.size); err != nil {
+		if err := g.scanSetAsideFile(ctx, path, known); err != nil {
 			return err
 		}
+	}
+	if err := g.eraseUnneededPairs(ctx, path, known); err != nil {
+		return err
 	}
 	pair := known.truncatedPair
 	if pair == nil {
@@ -97,23 +103,28 @@ func (g *garbageCollector) checkSetAsideFile(ctx context.Context, path, name str
 	return g.eraseVerifiedPairs(ctx, path, []obsoletePair{g.store.describeObsoletePair(*pair)})
 }
 
-// findTruncatedPair returns setAsideFile.truncatedPair for the first size bytes of the file at path.
-func (g *garbageCollector) findTruncatedPair(ctx context.Context, path string, size int64) (truncated *identifiedPair, _ error) {
+// scanSetAsideFile sets the pairs of known, which describes the file at path.
+func (g *garbageCollector) scanSetAsideFile(ctx context.Context, path string, known *setAsideFile) error {
 	file, err := g.store.config.FS.Open(path, vfs.RandomReadsOption)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	for found, err := range findPairs(g.store.config.Params, backgroundReader{ctx, g.store, file}, size) {
+	var truncated *identifiedPair
+	for found, err := range ScanFile(g.store.config.Params, backgroundReader{ctx, g.store, file}, known.size) {
 		if err != nil {
-			return nil, err
+			return err
 		}
 		// The extent of an aborted write can also exceed the file, and then has the later pairs.
-		if truncated, found.isIntact = nil, g.store.getPairExtent(found.Pair).getEnd() <= size; !found.isIntact {
-			truncated = &found.identifiedPair
+		pair := found.getIdentifiedPair()
+		if truncated = nil; g.store.getPairExtent(pair.Pair).getEnd() > known.size {
+			truncated = &pair
+		} else if found.IsIntact {
+			known.intactPairs = append(known.intactPairs, pair)
 		}
 	}
-	return truncated, nil
+	known.truncatedPair = truncated
+	return nil
 }
 
 // backgroundReader reads file at the priority of the store's background work.
