@@ -23,7 +23,9 @@ func TestPowerLossDuringBatchedWritesLosesNothingAcknowledged(t *testing.T) {
 				for _, n := range s.nodes {
 					processes, configs = append(processes, n.process.Load()), append(configs, newCrashConfig(s.random))
 				}
-				s.getNode('A').disk.schedulePowerLoss(writeCount, func() {
+				triggerDisk := s.getNode('A').disk
+				triggerDisk.defersPowerLoss.Store(true) // Until there is a response to check.
+				triggerDisk.schedulePowerLoss(writeCount, func() {
 					for index, p := range processes {
 						p.losePower(configs[index])
 					}
@@ -42,8 +44,10 @@ func TestPowerLossDuringBatchedWritesLosesNothingAcknowledged(t *testing.T) {
 							}
 							if client%2 == 0 {
 								expectedStatuses.Store(b, http.StatusOK)
+								triggerDisk.defersPowerLoss.Store(false)
 							} else if s.writer.deleteBlob(b) == http.StatusNoContent {
 								expectedStatuses.Store(b, http.StatusNotFound)
+								triggerDisk.defersPowerLoss.Store(false)
 							}
 						}
 					})

@@ -18,6 +18,9 @@ import (
 
 // disk is a file system that loses unsynced writes in a crash. It serves one run of one process.
 type disk struct {
+	// defersPowerLoss postpones a power loss that is due, to the first write after it is cleared.
+	defersPowerLoss atomic.Bool
+
 	memory    *vfs.MemFS
 	syncCount atomic.Int64
 	// writeError, if not 0, is the syscall.Errno of every write. ENOSPC allows removals.
@@ -43,7 +46,7 @@ func (d *disk) injectFault(op errorfs.Op) error {
 		return nil
 	}
 	d.mutex.Lock()
-	if d.remainingWrites--; d.remainingWrites < 0 && d.onPowerLoss != nil {
+	if d.remainingWrites--; d.remainingWrites < 0 && d.onPowerLoss != nil && !d.defersPowerLoss.Load() {
 		d.onPowerLoss()
 		d.onPowerLoss = nil
 	}
