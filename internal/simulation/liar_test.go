@@ -103,7 +103,7 @@ func (n *nodeHost) serveLies(ctx context.Context, p *process, lies uint32, call 
 // inventReply returns a reply that the node gives without consulting its store, or nil.
 func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Call) (reply any, payload []byte) {
 	stamp, allShards := wire.Stamp{Epoch: c.Epoch}, committee.NewFullSet(c.Params.ShardCount)
-	emptyVote := wire.Vote{Stamp: stamp, IsFresh: true, Authoritative: allShards}
+	emptyVote := wire.Vote{Stamp: stamp, IsFresh: true, Authoritative: allShards, IsUnreferenced: true}
 	check, _ := decodeIf[wire.CheckRequest](call.Method == wire.MethodCheckRecords, call.Header)
 	isLie := func(lie uint32, method uint8) bool { return lies&lie != 0 && call.Method == method }
 	switch {

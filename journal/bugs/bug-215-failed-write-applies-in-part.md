@@ -67,3 +67,16 @@ A [model review](../reviews/unavoidable-bugs.md) found a third choice. The argum
 
 With a liar beside D, the failed write takes effect as a whole, as it may today. A [model check](../design/write-intents.md#denials-per-record-215) found that step 1 denies a saved blob after a handover, and has the corrected rules. It changes the index rows, the handover of marks and the vote, and adds a query for each missed write, so it was not built.
 The fix of [7304](bug-7304-private-upload-revives-a-hidden-public-record.md) needs no marks, and so leaves this 503.
+
+## Attempts after 7304
+
+The tombstone of 7304 does not simplify the marks, because the 503 occurs exactly where no quorum allows it.
+
+| Attempt | Result |
+|---|---|
+| In the code: `f + 1` shards that deny the blob allow the tombstone | The expected failure passes, and **a saved blob is deleted** in run 2. `TestPrivateUploadKeepsASavedPublicReferenceThatALiarDenies` is that run. The simulation's liar did not claim `IsUnreferenced`, and now does. |
+| In the model: marks that no handover carries | Revival in 9 steps |
+| In the model: only a record that arrives without a pair is marked, so a missed commit needs no verification | Revival in 13 steps |
+
+So both costly rules of the design are needed. Another design would send each certificate to a quorum before the response, so that `2f + 1` shards without it prove a failure.
+That adds a round trip and a synced row to every public upload, and the saved blobs have no such row. Neither was built.

@@ -1,9 +1,19 @@
-# Bug 7113: the lease of an old failed upload outlasts a first upload (open)
+# Bug 7113: the lease of an old failed upload outlasts a first upload (open in part)
 
-- **Found by** the search of the floor's model, once that had leases. It is not shown on the code.
+- **Found by** the search of the floor's model, once that had leases. The lease itself is not shown on the code.
 - **Schedule.** An upload fails. A lying node keeps its record until it is almost old, and then gives it to enough nodes for a lease. The record becomes old, and the next quorum has too few holders.
   A private or expiring upload of that reference takes a first rank, which no revocation list names. The lease lets the liar serve the failed record for up to 24 epochs.
-- **Tried in the model.** Skipping the first ranks if any vote shows an old record moved the counterexample from 11 to 15 steps: a holder that catches up removes the record first. It was not kept.
-- **Rejected by reasoning.** Listing every first rank overflows the lists. Refusing leases of old records would end the whole copies of nearly all blobs.
+- **Fixed part.** An upload skips the first ranks if one vote shows an old live record. The lease's quorum shares an honest shard with the upload's, so that suffices while the holders keep their indexes.
+  A liar that replays a deleted record can cost such an upload a 428 and an entry in the revocation list. The test is `TestUploadRevokesTheLeasesOfAnOldRecordThatOneVoteShows`.
+- **What remains** takes 15 steps instead of 11. Between the lease and the upload, a holder's slot also catches up, as after a handover. It removes the record, since the liar and a shard that never got it deny it.
+
+| Rule for the remainder | Result |
+|---|---|
+| An index that removes an old record keeps a *hint*, which its vote shows and a catch-up inherits | The model passes in 1,697,654 states (`TestOldRecordLeaseRules`, with `-large`). **Not built:** it needs a new kind of index row, its transfer and its expiry, and an old disk would create one for each blob deleted in its absence. |
+| One such hint per partition | Rejected by reasoning. After each return of an old disk, the first uploads of a day would overflow the lists. |
+| A catch-up removes only what `2f + 1` shards lack | Rejected by reasoning. One silent node beside one holder would block the handover for good. |
+| A lease of an old record needs every shard | Rejected by reasoning. One node that is down would end the whole copies of nearly all blobs. With fewer shards, the votes are those of a saved blob. |
+| Every first rank is listed | Rejected by reasoning. It overflows the lists. |
+
 - **Not covered** by the reservations of [7304](bug-7304-private-upload-revives-a-hidden-public-record.md), which become old together with the record.
 - **Test.** `TestFirstUploadEndsTheLeaseOfAFailedUploadThatIsOld` is an expected failure.

@@ -5,6 +5,9 @@ const (
 	AnyPairClearsMark    Variant = "any pair clears the mark"
 	NewOwnerStartsMarked Variant = "new owner starts marked"
 	OneHolderClearsMark  Variant = "one holder clears the mark"
+	// These two would need no handover of marks, and no verification of missed writes.
+	NewOwnerStartsUnmarked Variant = "new owner starts unmarked"
+	OnlyPairlessIsMarked   Variant = "only a record without a pair is marked"
 )
 
 // DenialModel is a public write that may fail, and a private upload of the same content that deletes nothing.
@@ -69,8 +72,8 @@ func (m DenialModel) VisitSuccessors(s DenialState, visit func(string, DenialSta
 	visitIf(!s.hasEnded && pairCount >= 3, "sign", func(s *DenialState) { s.isSigned = true })
 	visitIf(!s.hasEnded && acknowledgementCount >= 3, "certify write", func(s *DenialState) { s.isCertified = true })
 	visitIf(true, "end write", func(s *DenialState) { s.hasEnded = true })
-	// With AnyPairClearsMark, uncollected pairs revive the write too, which is not bug 215.
-	isAbandoned := m.Variant != AnyPairClearsMark || pairCount+holderCount == 0
+	// With these variants, uncollected pairs revive the write too, which is not bug 215.
+	isAbandoned := m.Variant != AnyPairClearsMark && m.Variant != OnlyPairlessIsMarked || pairCount+holderCount == 0
 	visitIf(s.hasEnded && isAbandoned && m.canAnswer404(s), "answer 404", func(s *DenialState) { s.hasAnswered404 = true })
 	for index, n := range s.nodes {
 		visitNodeIf := func(isEnabled bool, action string, edit func(*denialNode)) {
@@ -83,7 +86,9 @@ func (m DenialModel) VisitSuccessors(s DenialState, visit func(string, DenialSta
 		visitNodeIf(!s.hasEnded || n.hasRecord && pairCount >= 2, "store or repair pair", func(n *denialNode) { n.hasPair = true })
 		visitNodeIf(!n.hasRecord && !n.hasPrivateUpload, "collect pair", func(n *denialNode) { n.hasPair = false })
 		visitNodeIf(true, "store private pair", func(n *denialNode) { n.hasPair, n.hasPrivateUpload = true, true })
-		visitNodeIf(s.isSigned && !n.hasRecord, "merge record", func(n *denialNode) { n.hasRecord, n.isMarked = true, true })
+		visitNodeIf(s.isSigned && !n.hasRecord, "merge record", func(n *denialNode) {
+			n.hasRecord, n.isMarked = true, m.Variant != OnlyPairlessIsMarked || !n.hasPair
+		})
 		visitNodeIf(s.isSigned && !s.hasEnded && n.hasPair, "acknowledge", func(n *denialNode) {
 			n.hasRecord, n.isMarked, n.hasAcknowledged = true, false, true
 		})
@@ -92,7 +97,7 @@ func (m DenialModel) VisitSuccessors(s DenialState, visit func(string, DenialSta
 		})
 		// The new owner abstains, like a silent node, until it has its source's marks. Its pair arrives later.
 		visitNodeIf(true, "hand over", func(n *denialNode) {
-			*n = denialNode{hasRecord: n.hasRecord, isMarked: n.isMarked || n.hasRecord && m.Variant == NewOwnerStartsMarked}
+			*n = denialNode{hasRecord: n.hasRecord, isMarked: n.isMarked && m.Variant != NewOwnerStartsUnmarked || n.hasRecord && m.Variant == NewOwnerStartsMarked}
 		})
 		visitIf(!m.HasLiar && !s.hasLostDisk, "lose disk", func(s *DenialState) {
 			s.hasLostDisk, s.nodes[index] = true, denialNode{hasAcknowledged: n.hasAcknowledged}

@@ -12,6 +12,8 @@ func TestDenialRules(t *testing.T) {
 		{Variant: FinalRules, HasLiar: true, ChecksRevival: true}: Revival,
 		{Variant: AnyPairClearsMark, ChecksRevival: true}:         Revival,
 		{Variant: OneHolderClearsMark, ChecksRevival: true}:       Revival,
+		{Variant: NewOwnerStartsUnmarked, ChecksRevival: true}:    Revival,
+		{Variant: OnlyPairlessIsMarked, ChecksRevival: true}:      Revival,
 		{Variant: NewOwnerStartsMarked, HasLiar: true}:            LostWrite,
 	} {
 		t.Run(fmt.Sprintf("%s,liar=%t,revival=%t", model.Variant, model.HasLiar, model.ChecksRevival), func(t *testing.T) {

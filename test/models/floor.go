@@ -57,6 +57,8 @@ type FloorModel struct {
 	ConfirmsDrops bool
 	// HasLease lets a quorum grant a lease, which the liar keeps.
 	HasLease bool
+	// KeepsHints makes an index remember that it has removed an old record, and pass that on in a catch-up. No release does.
+	KeepsHints bool
 }
 
 // ranksPerEra gives each era an unreserved first rank, a tombstone, a live rank and another tombstone.
@@ -112,6 +114,8 @@ type floorIndex struct {
 	syncedEra    uint8
 	answer       uint8
 	isCatchingUp bool
+	// hasHint is set only with FloorModel.KeepsHints.
+	hasHint bool
 }
 
 // FloorState is a state of FloorModel.
@@ -214,6 +218,7 @@ func (m FloorModel) mergeRecord(s *FloorState, n *floorIndex, r floorRecord) {
 func (m FloorModel) mergeIndex(s *FloorState, n *floorIndex, peer floorIndex) {
 	m.mergeRecord(s, n, peer.record)
 	n.reservedRank = max(n.reservedRank, peer.reservedRank)
+	n.hasHint = n.hasHint || n.isCatchingUp && peer.hasHint
 }
 
 // visitLookups calls visit with the two honest nodes and the result of each possible lookup.
@@ -365,6 +370,9 @@ func (m FloorModel) visitWrites(s *FloorState, visitIf floorStep) {
 			}
 		}
 		rank := m.chooseRank(s, highest, reservedRank, 0)
+		if rank%ranksPerEra == 0 && (m.mayHaveLeasedOldRecord(s, a) || m.mayHaveLeasedOldRecord(s, b)) {
+			rank += 2
+		}
 		// Any other add gets a 428, and continues only while the catalog has the grant.
 		skipsCheck := rank%ranksPerEra == 0 && (m.isRecentEra(s, s.namedEra) || m.Variant == AddNamesNoEra)
 		isAllowed := !m.IsGrant || s.namedEra != 0 && (skipsCheck || s.deleteCount == 0)
@@ -471,7 +479,7 @@ func (m FloorModel) visitMerges(s *FloorState, index int, visitIf floorStep) {
 		if highest := max(peers[0].record, peers[1].record); highest > n.record {
 			n.record = highest
 		} else {
-			n.record = 0
+			n.record, n.hasHint = 0, m.KeepsHints
 		}
 	})
 	blocksDrop := func(peer floorIndex) bool {
@@ -518,7 +526,7 @@ func (m FloorModel) visitCatchUp(s *FloorState, index int, visitIf floorStep) {
 			s.clearAnswers()
 			s.voter, s.nodes[index].syncedEra, s.nodes[index].isCatchingUp = floorIndex{}, s.era, false
 			if isPurged && (!m.ConfirmsDrops || !m.isObsolete(s, s.nodes[index].record)) {
-				s.nodes[index].record = 0
+				s.nodes[index].record, s.nodes[index].hasHint = 0, m.KeepsHints
 			}
 			if late := s.signed.findHighest(floorRecord.isLive); m.Variant == LateOldRecordMerges {
 				s.nodes[index].record = m.selectHigher(s.nodes[index].record, late)

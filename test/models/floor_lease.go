@@ -5,6 +5,7 @@ const (
 	LeaseOutlivesFloor      Variant = "a lease from before the floor's era is valid"
 	FirstUploadIsUnreserved Variant = "a first upload with an expiry reserves nothing"
 	OldPreconditionIsMissed Variant = "an index may have missed an old precondition"
+	OneOldRecordIsIgnored   Variant = "an old record in one vote allows a first rank"
 )
 
 // UnrevokedLease is the violation in which a lease allows more than a certified record that no revocation list names.
@@ -18,6 +19,11 @@ func (m FloorModel) hasValidLease(s *FloorState) bool {
 // reservesBase reports whether a first upload with expiry, which is 1 for none, sends a reservation.
 func (m FloorModel) reservesBase(expiry uint8) bool {
 	return m.HasLease && m.HasTwoExpiries && expiry == 0 && m.Variant != FirstUploadIsUnreserved
+}
+
+// mayHaveLeasedOldRecord reports whether the vote of n makes an upload skip the first ranks.
+func (m FloorModel) mayHaveLeasedOldRecord(s *FloorState, n floorIndex) bool {
+	return m.HasLease && m.Variant != OneOldRecordIsIgnored && (n.hasHint || n.record.isLive() && m.isOld(s, n.record))
 }
 
 // visitLeaseGrant has the lease of a quorum with the honest nodes a and b.

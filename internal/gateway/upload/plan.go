@@ -122,10 +122,12 @@ func (p *plan) followsDeletion(tally *wire.Tally) bool {
 }
 
 // chooseRank returns the lowest rank of kind, from minRank on, that the owners acknowledge in the tally's era. A reference
-// with a record or reservation of an earlier era skips the first ranks, which end no lease and need no named reservation.
+// with a record or reservation of an earlier era skips the first ranks, which end no lease and need no named reservation. One
+// vote with an old record suffices: that of a failed write can have a lease although only one shard of this quorum holds it.
 func chooseRank(tally *wire.Tally, minRank blob.Rank, kind blob.Kind) blob.Rank {
 	rank := max(minRank, tally.Committee.Era.GetBase()).RaiseToKind(kind)
-	hasEarlierRecord := tally.Record != nil && tally.Record.GetRank().GetEra() < rank.GetEra()
+	shown := tally.GetShownRecord()
+	hasEarlierRecord := shown != nil && shown.GetRank().GetEra() < rank.GetEra()
 	if rank.IsFirst() && (hasEarlierRecord || minRank > 0 && tally.TrustedMinRank.GetEra() < rank.GetEra()) {
 		return (rank + 1).RaiseToKind(kind)
 	}

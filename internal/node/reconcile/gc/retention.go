@@ -23,6 +23,8 @@ type Retention struct {
 	pendingTimeout time.Duration
 	// startTime is the wall clock time from which pendingWrites is complete.
 	startTime time.Time
+	// keepsFirstGeneration means that eras have begun, and that generation 0 is not yet old.
+	keepsFirstGeneration bool
 }
 
 // GetRetention returns the decisions at the present time.
@@ -30,6 +32,7 @@ func (c *Collector) GetRetention(current *assignment.Roles) Retention {
 	policy := Retention{
 		now: c.Now(), epochStartTime: current.View.Committee.StartTime,
 		pendingTimeout: c.pendingTimeout, startTime: c.pending.startTime,
+		keepsFirstGeneration: !current.View.Committee.EraStartTime.IsZero() && current.View.Committee.Era.GetFloor() == 0,
 	}
 	for {
 		known := c.maxExpiryTime.Load()
@@ -83,16 +86,17 @@ func getNextExpiry(record *blob.Record, after int64) int64 {
 	return blob.NoExpiry
 }
 
-// IsObsolete reports whether an index can do without record, whatever the floor is. The committee's start
+// IsObsolete reports whether an index can do without record, whatever the other indexes hold. The committee's start
 // time makes all nodes drop a record in the same epoch, which keeps their digests equal.
 func (t Retention) IsObsolete(record *blob.Record) bool {
-	return record != nil && canBecomeObsolete(record) && t.isExpired(record, recordGrace)
+	return record != nil && t.canBecomeObsolete(record) && t.isExpired(record, recordGrace)
 }
 
 // canBecomeObsolete selects generation 0 and the records with a purpose: whatever they supersede has expired too, so an
-// old disk can bring back nothing that matters.
-func canBecomeObsolete(record *blob.Record) bool {
-	return record.Generation == 0 || record.Purpose != blob.PurposeNone
+// old disk can bring back nothing that matters. Until generation 0 is old, a node may hide a failed renewal of it, and the
+// expired record is a private upload's only evidence of that.
+func (t Retention) canBecomeObsolete(record *blob.Record) bool {
+	return record.Generation == 0 && !t.keepsFirstGeneration || record.Purpose != blob.PurposeNone
 }
 
 // isCollectable reports whether no reference keeps pair, given the record that would keep it longest. Before it is

@@ -26,12 +26,12 @@ func TestPairFromBeforeARestartIsPendingWithoutALiveRecord(t *testing.T) {
 	now := time.Unix(1_000_000, 0)
 	pair := store.Pair{Generation: 2, UpdatedAt: now.Add(-time.Minute)}
 	for _, record := range []*blob.Record{nil, {Generation: 1}, {Generation: 2, ExpiresAt: now.Add(-time.Hour).UnixMilli()}} {
-		require.False(t, Retention{now, now, 2 * time.Minute, now}.isCollectable(record, pair))
-		require.True(t, Retention{now, now, time.Minute, now}.isCollectable(record, pair))
+		require.False(t, Retention{now, now, 2 * time.Minute, now, false}.isCollectable(record, pair))
+		require.True(t, Retention{now, now, time.Minute, now, false}.isCollectable(record, pair))
 	}
 	require.True(
 		t,
-		Retention{now, now, time.Hour, now.Add(-time.Hour)}.isCollectable(&blob.Record{Generation: 3}, pair),
+		Retention{now, now, time.Hour, now.Add(-time.Hour), false}.isCollectable(&blob.Record{Generation: 3}, pair),
 	)
 }
 
