@@ -111,8 +111,14 @@ func TestConcurrentDeletionsUploadsAndExtensionsAllFinish(t *testing.T) {
 }
 
 func TestOnlyExpiredRecordsOfGenerationZeroAreCollected(t *testing.T) {
+	t.Run("without eras", func(t *testing.T) { checkExpiredRecords(t, false) })
+	t.Run("not before they are old", func(t *testing.T) { checkExpiredRecords(t, true) })
+}
+
+func checkExpiredRecords(t *testing.T, hasEras bool) {
 	t.Parallel()
 	config := newScriptConfig(blob.MinStripeSize)
+	config.startsInFormat1 = !hasEras
 	config.isExpiryUnused = true // The clocks jump only after the expiries, so that is no failure.
 	runWorld(t, config, func(w *world) {
 		t, s := w.t, newScript(w)
@@ -142,7 +148,7 @@ func TestOnlyExpiredRecordsOfGenerationZeroAreCollected(t *testing.T) {
 		s.restartWithDisk('A', image)
 		s.advanceTime(3 * pendingTimeout)
 		for _, name := range getNodeIDs("ABCD") {
-			require.False(t, hasRecord(name, expired), "node %s", name)
+			require.Equal(t, hasEras, hasRecord(name, expired), "node %s", name)
 			require.True(t, hasRecord(name, storedAgain), "node %s", name)
 		}
 		require.Equal(t, http.StatusNotFound, s.reader.readBlob(expired))

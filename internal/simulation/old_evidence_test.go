@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/lab/history"
 	"github.com/vanterra/gimbal/internal/wire"
 	"github.com/vanterra/gimbal/internal/wire/lease"
@@ -29,6 +30,21 @@ func TestPrivateUploadCancelsAFailedRenewalOfALongExpiredReference(t *testing.T)
 		s.getNode('D').start()
 		s.advanceTime(time.Minute)
 		s.requireUncheckedStatus(b, http.StatusNotFound)
+	})
+}
+
+func TestLongExpiredRecordOfGenerationZeroIsDroppedOnceItIsOld(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		b := s.newBlob(3000)
+		s.requireSuccess(b, newPrivateOperation(history.Put, bob), newOperation(history.Delete, bob))
+		expired := b.certificates[0].Record.WithRank(0)
+		expired.Reference.Owner, expired.ExpiresAt = alice, time.Now().Add(-8*24*time.Hour).UnixMilli()
+		s.plantRecord('A', expired)
+		s.advanceTime(time.Minute)
+		require.Len(t, s.getRecords('B', b), 2)
+		s.advanceEras(blob.RetainedEraCount + 1)
+		s.advanceTime(2 * time.Minute)
+		s.requireNoRecords("ABCD", b)
 	})
 }
 
