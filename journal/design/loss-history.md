@@ -48,7 +48,7 @@ nothing repairs. So at most five start until the holders are next seen synced. F
 
 `floor_loss.go` now takes the loss epoch from the committee, and passes in 357,638 states with 3 eras and 2,379,206 with 4. The controllers' state is in no model.
 
-Of the ten [changes that the floor's code made](tombstone-floor.md#what-the-code-changed), the model had two. It has four more:
+Of the ten [changes that the floor's code made](tombstone-floor.md#what-the-code-changed), the model had two. It has five more:
 
 | Change | Result |
 |---|---|
@@ -56,8 +56,9 @@ Of the ten [changes that the floor's code made](tombstone-floor.md#what-the-code
 | A first upload with an expiry reserves the base | Passes in 311,796 states with 2 eras, and fails in 9 steps without it. **With 3 eras it fails too:** [bug 7113](../bugs/bug-7113-lease-of-an-old-failed-upload.md). |
 | An old precondition is never missed | Checked in every search. Without it, a revival in 9 steps. |
 | A permanent record precedes the end of S3's first checkpoint | `floor_checkpoint.go` passes in 28,151 states. Without it, an outdated catalog is accepted in 5 steps, and in 4 if a checkpoint is named before it is stored ([bug 7526](../bugs/bug-7526-s3-catalog-with-unstored-checkpoint.md)). |
+| The collector follows the marker, and admission the higher of the marker and the committee | `floor_marker.go` passes in 3,780 states. With either following only the committee, a revival in 9 steps. |
 
-The other four are not modelled. A listing's rule is that of a lookup there, and the schedule of the scans has no safety property. The collector's marker and the expired unnamed reference need a node's own committee, and time.
+The other three are not modelled. A listing's rule is that of a lookup there, and the schedule of the scans has no safety property. The expired unnamed reference needs time.
 
 ## Limits that stay
 
