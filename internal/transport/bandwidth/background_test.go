@@ -67,7 +67,7 @@ func (c *sharedCores) requireShareOfIdleCores(t *testing.T) {
 // Bug 6181: a standby node did not know the core delay of its sources' reads, and stayed at its minimum rate.
 func TestBackgroundWorkTakesMostOfTheIdleCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	for _, readShare := range []float64{0.2, 0.5, 0.65, 0.75} {
+	for _, readShare := range []float64{0.2, 0.5, 0.65, 0.75, 0.8} {
 		synctest.Test(t, func(t *testing.T) {
 			cores := newSharedCores(readShare)
 			cores.runFor(10*time.Second, 0)
@@ -87,7 +87,6 @@ func TestBackgroundWorkYieldsToABurstAndResumesUnderALastingLoad(t *testing.T) {
 		cores.runFor(10*time.Second, 0)
 		initialRate, _ := cores.runFor(20*time.Second, 200_000)
 		cores.readShare = 0.8
-		cores.runFor(2*utilizationInterval, 200_000) // One whole sample of the utilization includes the burst.
 		rate, _ := cores.runFor(time.Second, 200_000)
 		require.Less(t, rate, initialRate/4)
 		cores.runFor(30*time.Second, 200_000)
@@ -119,7 +118,7 @@ func TestBackgroundWorkKeepsItsMinimumAndRequiredRates(t *testing.T) {
 		cores := newSharedCores(1)
 		cores.runFor(time.Second, 20_000)
 		rate, _ := cores.runFor(maxYieldTime-time.Second, 20_000)
-		require.InEpsilon(t, MinBackgroundRate, rate, 0.15)
+		require.InEpsilon(t, MinBackgroundRate, rate, 0.1)
 		require.InDelta(t, MinBackgroundRate, cores.pacer.GetLimit(), 1)
 
 		// Bug 5901: the minimum never rose.

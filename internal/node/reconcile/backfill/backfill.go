@@ -161,7 +161,7 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 	}
 	b.Pacer.SetPendingPairs(b.queue.hasPendingPairs())
 	if len(b.queue.pairs) == 0 {
-		b.queue.usualRate = 0
+		b.queue.usualRate, b.queue.hasLeanSources = 0, false
 		return time.Hour
 	}
 	return min(b.tickedAt.Add(tickInterval).Sub(now), cmp.Or(admissionDelay, tickInterval))

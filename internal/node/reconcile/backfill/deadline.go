@@ -40,7 +40,8 @@ func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	allowed := cmp.Or(b.SlowSourceTimeout, c.Deadline.Sub(c.StartTime))
 	// In a reshuffle, all uplinks already carry handover, and the next one may follow long before the deadline.
 	// The repair of a lean blob transfers f + 1 times its size, which outweighs that.
-	isBypassCheap := b.SlowSourceTimeout == 0 && !b.Agent.GetStorageLayout().IsLean() && current.AreMostMembersSources()
+	isBypassCheap := b.SlowSourceTimeout == 0 && !b.Agent.GetStorageLayout().IsLean() && !b.queue.hasLeanSources &&
+		current.AreMostMembersSources()
 	unscannedCount := 0
 	for partition := range b.partitions {
 		unscannedCount += b.partitions[partition].unscannedCount

@@ -122,6 +122,9 @@ type pairQueue struct {
 	repairDueAt time.Time
 	// awaitsSlowLinks means that Config.SlowSourceTimeout applies to all pairs.
 	awaitsSlowLinks bool
+	// hasLeanSources means that a source has delivered a lean pair since the queue was last empty. During a conversion to
+	// the layout full, the helpers of a repair may then lack their secondary slivers too.
+	hasLeanSources bool
 	// slowBatchLength is the most pairs that one repair takes from a slow source.
 	slowBatchLength int
 	// awaitSequence is the highest of any pair.

@@ -245,7 +245,9 @@ func (s *source) shouldBypass() bool { return s.isLate && s.isSlow() }
 func isAnyPair(*missingPair) bool { return true }
 
 // hasSymbols reports whether the repair of pair transfers about its size, and not f + 1 times that.
-func hasSymbols(pair *missingPair) bool { return !pair.layout.IsLean }
+func (q *pairQueue) hasSymbols(pair *missingPair) bool {
+	return !pair.layout.WithLean(pair.layout.IsLean || q.hasLeanSources).IsLean
+}
 
 // findUnrequestedStream returns the last stream with an unrequested pair that matches, or nil.
 func (s *source) findUnrequestedStream(matches func(*missingPair) bool) *stream {
@@ -265,7 +267,7 @@ func (q *pairQueue) takeSlowPairs() (pairs []*missingPair) {
 	for _, from := range q.sources {
 		matches := isAnyPair
 		if !from.shouldBypass() {
-			if matches = hasSymbols; !from.hasSlowedLink || q.awaitsSlowLinks {
+			if matches = q.hasSymbols; !from.hasSlowedLink || q.awaitsSlowLinks {
 				continue
 			}
 		}

@@ -158,6 +158,9 @@ func (b *Backfiller) runCall(from *source, slot assignment.Slot, call *copyCall)
 	}
 	if err == nil && len(call.reply.Payload) > 0 {
 		b.queue.recordDelivery(from, time.Now())
+		if slices.ContainsFunc(requested, func(item *copyItem) bool { return item.isLean }) {
+			b.queue.hasLeanSources = true
+		}
 		b.queue.setLinkRates(from, call.reply.Report.BytesPerSecond, b.Client.Endpoint.GetUplinkRate())
 	}
 	b.mutex.Unlock()
