@@ -1,0 +1,41 @@
+# Test of the order across a loss, and of confirmed erasures
+
+A model tested the fixes of bugs 7112, 7790, 7356, 7631, 7526, 7751 and 7921 on real processes, and read those of 7632 and 7920.
+
+## Fixed
+
+- [Bug 8000](../bugs/bug-8000-import-prefers-earlier-write.md): an import of disks from both sides of a loss restored the earlier write.
+- [Bug 8001](../bugs/bug-8001-index-file-removed-while-written.md): the removal of an index file that was being written destroyed the index.
+- [Bug 8002](../bugs/bug-8002-gateway-remembers-lost-tombstone.md): a gateway refused a blob that was saved after a loss.
+
+## Found, and not fixed
+
+- **The fix of bug 7790 delays erasures by minutes.** A node confirms one partition after another, with 5 ms per peer between them. The table has the time from the last 204 to the last
+  collected pair, on 16 nodes, in one run each. For 64 nodes and 4,096 partitions, a pass is computed to take 22 minutes. One call per peer for all partitions would remove the cause.
+
+  | Nodes | Partitions | Deletions | Time |
+  |---|---|---|---|
+  | d74b435e | 1,024 | 1,500 | 2 s |
+  | With the fix | 1,024 | 1,500 | 46 s |
+  | With the fix | 4,096 | 3,000 | 147 s |
+
+- **A node of d74b435e keeps a lost record that is ahead of its era.** With one other node paused, private and deleted blobs then got 503 instead of 404, in 4 of 4 runs.
+  In one run, a private blob was served without a token after a second old disk had returned. That did not repeat, and why it lasted is unknown.
+
+## What held
+
+- With every process upgraded, clients wrote during two declarations and two old disks returned. Each blob kept its last write, with any one node paused.
+- Of seven nodes, three ran d74b435e and two others were paused. Deleted pairs were collected within 4 s.
+- Four full disks erased deleted content within 2 s. If another program also takes their reserve, deletions get 503, as at d74b435e.
+- The scripts for a late renewal, two copies of an S3 catalog and an S3 restart during an outage pass. `key create` works beside `gimbal up` and with a named directory, and refuses elsewhere.
+
+## Tests
+
+- The edited tests of bugs 7631, 7356 and 7790 are as strict as before. The liar's new answer only adds a lie.
+- `TestFloor` does not detect the mutation `floor-loss-era`, nor did it at 8a09fbe5. `TestReturningDiskOverridesNoWriteThatFollowedTheLoss` detects it in both.
+- All 1,143 violations that the earlier `record-promises` reported were the documented 403 for a path token without `blob`. The adapted copy found none in 16,946 requests.
+
+## Leads
+
+- `cluster/inventory` merges listings by rank alone.
+- A lease from before a loss may outlive a later write, which finds no record to revoke.
