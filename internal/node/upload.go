@@ -48,10 +48,20 @@ func (s *service) handleStore(ctx context.Context, call *rpc.Call, request *wire
 			ID: open.metadata.GetID(), Reference: open.reference, Reservation: request.Reservation, Lock: request.Lock,
 		})
 	}
+	// A vote for any shard has synced its reservation, and with it the pairs, which were indexed earlier. Deferring their sync
+	// is safe: their bytes were durable before they became visible, and this reply and every acknowledgement follow a sync.
+	if err == nil && isComplete && defersIndexSync(request) && reply.Vote.Authoritative.IsEmpty() {
+		err = s.store.RunForeground(s.store.Sync)
+	}
 	if err != nil {
 		return err
 	}
 	return sendReply(call, reply)
+}
+
+// defersIndexSync reports whether the pairs of request share one fsync of the index with its reservation.
+func defersIndexSync(request *wire.StoreRequest) bool {
+	return request.WithVote && request.Reservation != nil
 }
 
 // handleKeepUpload ignores an upload that is not open, since it may have been completed meanwhile.
@@ -133,10 +143,10 @@ func (s *service) writeGroup(open *upload, request *wire.StoreRequest, pairGroup
 	if open.isCommitting.Swap(true) {
 		return false, nil
 	}
-	return true, s.commitUpload(open)
+	return true, s.commitUpload(open, defersIndexSync(request))
 }
 
-func (s *service) commitUpload(open *upload) error {
+func (s *service) commitUpload(open *upload, isSyncDeferred bool) error {
 	id := open.metadata.GetID()
 	lock := s.reconciler.GetPartitionReadLock(s.params.GetPartition(id))
 	lock.Lock()
@@ -148,5 +158,8 @@ func (s *service) commitUpload(open *upload) error {
 	}
 	// The blob may have been deleted while this upload was in transit.
 	defer s.reconciler.CheckBlob(id)
+	if isSyncDeferred {
+		return s.store.IndexUpload(open.writers)
+	}
 	return s.store.CommitUpload(open.writers)
 }

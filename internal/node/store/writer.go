@@ -175,6 +175,12 @@ func (s *Store) CommitUpload(writers []*PairWriter) error {
 	return cmp.Or(s.commitPairs(writers, nil, s.scheduler.RunForeground)...)
 }
 
+// IndexUpload is CommitUpload without the fsync of the index. The pairs are durable after the next Sync or
+// SyncForAcknowledgement.
+func (s *Store) IndexUpload(writers []*PairWriter) error {
+	return cmp.Or(s.indexPairs(writers, nil, s.scheduler.RunForeground)...)
+}
+
 // CommitPairs is Commit for the writers of a repair, as background work with one fsync per segment and one
 // of the index. It returns the result of each.
 // Unless lock is nil, each pair becomes visible under it. It is not held during a sync.
@@ -185,6 +191,18 @@ func (s *Store) CommitPairs(writers []*PairWriter, lock sync.Locker) []error {
 }
 
 func (s *Store) commitPairs(writers []*PairWriter, lock sync.Locker, runRequest func(func() error) error) []error {
+	results := s.indexPairs(writers, lock, runRequest)
+	if slices.Contains(results, nil) {
+		err := runRequest(s.Sync)
+		for index := range results {
+			results[index] = cmp.Or(results[index], err)
+		}
+	}
+	return results
+}
+
+// indexPairs syncs the segments of writers, and then makes their pairs visible.
+func (s *Store) indexPairs(writers []*PairWriter, lock sync.Locker, runRequest func(func() error) error) []error {
 	results, syncResults := make([]error, len(writers)), map[*segment]error{}
 	for index, w := range writers {
 		if missingCount := w.missingCount.Load(); missingCount > 0 {
@@ -206,12 +224,6 @@ func (s *Store) commitPairs(writers []*PairWriter, lock sync.Locker, runRequest 
 			results[index] = w.indexPair(lock)
 		}
 		s.finishPair(w.segment, w.pair.location.offset, w.pair, results[index] == nil)
-	}
-	if slices.Contains(results, nil) {
-		err := runRequest(s.Sync)
-		for index := range results {
-			results[index] = cmp.Or(results[index], err)
-		}
 	}
 	return results
 }
