@@ -2,9 +2,23 @@ package upload
 
 import (
 	"cmp"
+	"container/list"
 	"context"
+	"sync"
+	"time"
 
+	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+)
+
+// journal/design/uploads-beside-reads.md has the measurements behind these values.
+const (
+	// maxSendQueueTime is the longest expected delay by other uploads that is admitted while uploads yield cores to reads.
+	maxSendQueueTime     = 15 * time.Second
+	sendRateTimeConstant = 3 * time.Second
+	// maxEstimatedSize limits that estimate to the first bytes of an upload, or two huge ones would exclude each other.
+	maxEstimatedSize = 64 << 20
 )
 
 // admitWrite takes one of slots for owner, or returns ErrOverloaded after admissionTimeout.
@@ -26,4 +40,53 @@ func (u *Uploader) runAdmitted(
 	}
 	defer u.referenceSlots.release(o.Reference.Owner, 1)
 	return run(ctx, o)
+}
+
+// sendQueue estimates how long an upload would wait for those that are being sent. It is safe for concurrent use.
+type sendQueue struct {
+	mutex sync.Mutex
+	sizes list.List // of int64, the content bytes of each upload
+	// sentSize is the content bytes of the groups that were started, with the time constant sendRateTimeConstant.
+	sentSize ewma.DecayingValue
+}
+
+// addUpload counts an upload of size bytes until remove is called.
+func (q *sendQueue) addUpload(size int64) (remove func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	element := q.sizes.PushBack(size)
+	return func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.sizes.Remove(element)
+	}
+}
+
+func (q *sendQueue) addSentGroup(size int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.sentSize.AddTerm(time.Now(), sendRateTimeConstant, float64(size))
+}
+
+// exceedsMaxWait reports whether the others would delay an upload of size bytes by more than maxSendQueueTime. Uploads take
+// turns by group, so each of them sends at most as much as the new one meanwhile. One other upload is always tolerated.
+func (q *sendQueue) exceedsMaxWait(size int64, groupSize int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	size = min(max(size, int64(groupSize)), maxEstimatedSize)
+	var competingSize int64
+	for element := q.sizes.Front(); element != nil; element = element.Next() {
+		competingSize += min(element.Value.(int64), size)
+	}
+	bytesPerSecond := q.sentSize.GetValue(time.Now(), sendRateTimeConstant) / sendRateTimeConstant.Seconds()
+	return float64(competingSize-size) > bytesPerSecond*maxSendQueueTime.Seconds()
+}
+
+// checkQueueTime refuses an upload that would wait too long for the cores that reads leave. Its client would probably
+// time out, after the upload had taken those cores from the others. Slow links alone refuse nothing.
+func (u *Uploader) checkQueueTime(params blob.Params, size int64) error {
+	if u.config.Client.Endpoint.GetUploadPacer().HasStandingQueue() && u.sendQueue.exceedsMaxWait(size, params.GetGroupSize()) {
+		return ErrOverloaded
+	}
+	return nil
 }

@@ -35,6 +35,9 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	if err != nil {
 		return nil, err
 	}
+	if err := u.checkQueueTime(params, request.ExpectedSize); err != nil {
+		return nil, err
+	}
 	if err := admitWrite(ctx, &u.uploadSlots, request.Reference.Owner); err != nil {
 		return nil, err
 	}
@@ -64,6 +67,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 			close(first.finished)
 		})
 		defer releaseFollowers()
+		defer u.sendQueue.addUpload(content.Layout.Size)()
 	}
 	if first.metadata == nil {
 		if first.metadata, err = u.spooler.BuildMetadata(ctx, content); err != nil {

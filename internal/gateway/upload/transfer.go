@@ -225,6 +225,7 @@ func (s *transferStep) startEncoding() {
 			s.uploader.metrics.encodedGroups.Inc()
 			if isFirstEncoding {
 				s.groupStartTimes = append(s.groupStartTimes, startTime)
+				s.uploader.sendQueue.addSentGroup(s.content.Layout.GetGroupLength(group))
 			}
 			for _, o := range s.owners {
 				if t := o.transfer; t != nil && t.nextGroup == group && t.hasRoom() {

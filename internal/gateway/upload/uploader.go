@@ -85,6 +85,7 @@ type Uploader struct {
 	spooler        *spool.Spooler
 	encodingBudget *semaphore.Weighted
 	backlog        *backlog
+	sendQueue      sendQueue
 	// firstUploads maps a blob ID to its *firstUpload.
 	firstUploads    sync.Map
 	referenceQueues referenceQueues

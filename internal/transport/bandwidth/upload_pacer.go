@@ -28,6 +28,8 @@ const (
 	minUploadRatePerThread  = 500e3
 	uploadFloorDoublingTime = 2 * time.Second
 	maxUploadFloorFactor    = 16
+	// standingQueueTime exceeds a short burst of reads, and is within the time in which the minimum rises.
+	standingQueueTime = 5 * time.Second
 	// maxUploadWaitTime overrides the rate, because a connection sends no keepalive while its writer waits.
 	maxUploadWaitTime = time.Second
 	// An unused rate accumulates up to uploadBurstSize, so an occasional small upload does not wait.
@@ -94,6 +96,14 @@ func (p *UploadPacer) GetLimit() float64 {
 		return 0
 	}
 	return p.rate
+}
+
+// HasStandingQueue reports whether writes have mostly waited for at least standingQueueTime.
+func (p *UploadPacer) HasStandingQueue() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updateState()
+	return p.floorSeconds >= standingQueueTime.Seconds()
 }
 
 // HasDelayedSince reports whether any write has had to wait since startTime.
