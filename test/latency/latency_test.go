@@ -20,8 +20,13 @@ import (
 
 const maxRatio = 3
 
-// requireLatencyPromise runs a scenario, and requires each p99 ratio that it checks to be below maxRatio.
-func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
+type checkResult struct {
+	Metric, Window string
+	Value          any
+}
+
+// requireLatencyPromise runs a scenario, and requires each p99 ratio that it checks to be below maxRatio. It returns the checks.
+func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) []checkResult {
 	if os.Getenv("GIMBAL_TEST_LATENCY") == "" {
 		t.Skip("GIMBAL_TEST_LATENCY is not set")
 	}
@@ -37,12 +42,7 @@ func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
 	output, err = command.Output()
 	require.NoError(t, err, "%s", &errorOutput)
 
-	var report struct {
-		Checks []struct {
-			Metric, Window string
-			Value          any
-		}
-	}
+	var report struct{ Checks []checkResult }
 	require.NoError(t, json.Unmarshal(output, &report))
 	ratioCount := 0
 	for _, check := range report.Checks {
@@ -54,6 +54,7 @@ func requireLatencyPromise(t *testing.T, bugNumber int, arguments ...string) {
 		}
 	}
 	require.Positive(t, ratioCount)
+	return report.Checks
 }
 
 func TestLaunchOnLimitedGatewayLinksKeepsItsLatency(t *testing.T) {
@@ -87,4 +88,15 @@ func TestLeanRebuildOfANodeKeepsTheLatency(t *testing.T) {
 
 func TestLaunchOnBusyCoresKeepsItsLatency(t *testing.T) {
 	requireLatencyPromise(t, 5740, "busy-cores", "--duration=20s", "--seed=5743")
+}
+
+func TestUploadsBesideALaunchAreStoredAndKeepItsLatency(t *testing.T) {
+	for _, check := range requireLatencyPromise(t, 8042, "uploads", "--duration=20s", "--seed=8042", "--set=read_back=false") {
+		switch check.Metric {
+		case "uploaded_percent":
+			assert.GreaterOrEqual(t, check.Value, 50.0, "uploaded_percent %s", check.Window)
+		case "upload_error_percent":
+			assert.LessOrEqual(t, check.Value, 1.0, "upload_error_percent")
+		}
+	}
 }

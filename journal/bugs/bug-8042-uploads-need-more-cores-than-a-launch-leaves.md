@@ -1,0 +1,12 @@
+# 8042: uploads need more cores than a launch leaves (open)
+
+**Found** by a developer, with the scenario `uploads` and with a launch on 14 cores that has 5% of uploads.
+
+**Symptom.** `uploads` misses its requirements: under half of the offered bytes are certified, over 1% of the uploads fail, and the p99 ratio was 3.8 at full size.
+The launch with uploads has a p99 of 343 ms, against 102 without them and a target of 80.
+
+**Cause.** On links of 50 Mbit/s a write has about 17 KB, and wakes its node about four times. A small upload makes two calls to each of up to 64 nodes.
+
+**Attempts.** [The design entry](../design/uploads-beside-reads.md#cheaper-uploads) has them. None saved more than a tenth of the CPU time, and half is needed.
+
+**Test.** `TestUploadsBesideALaunchAreStoredAndKeepItsLatency`, an expected failure.
