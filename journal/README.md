@@ -166,6 +166,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Clients, sites and edges: bugs 7250 to 7275](reviews/clients-sites-and-edges.md)
 - [The manifest marker, older segments and takedowns](reviews/manifest-marker-and-takedowns.md)
 - [Test of the order across a loss, and of confirmed erasures (model-tested)](reviews/loss-order-and-erasure.md)
+- [Test of the changes for the cost of a read and for overload (model-tested)](reviews/read-path-speed.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
 - [The upgrade from d74b435e under load (model-tested)](reviews/upgrade-under-load.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
