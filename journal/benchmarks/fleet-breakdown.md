@@ -221,3 +221,40 @@ Since the fourth, a gateway [decides on copies by the kernel's round trip](../bu
 [a new pacer](../design/pacing-by-idle-share.md). The first and third were shown only in virtual time and by arithmetic, since one machine has neither a starved VM nor 2,400 connections for each gateway.
 
 Does `fleet` keep its "must hold" on VMs as they come, and with a selection? Is `fleet-routed` valid with generators on VMs of their own, and at what rate does it give way?
+
+## The fifth table
+
+`5e95acd6` in `lean`, on 256 new VMs of 4 cores. Their mean steal time was 15 to 17%, the highest of any table, and up to 67%. One run each. No answer was wrong. **All three runs are void, and fail the limit on errors.**
+
+- *Selected* gave the gateways the 120 VMs with the least steal time in the first run, at most 12%. That helped little, since steal time moves: the same VMs then had up to 50%.
+- *Routed* has no control run, a quarter of the corpus and the caches, and a crowd that grows from 0 to 90,000 reads/s in 45 s. Its generators had the best 85 VMs to themselves, and the gateways shared 120 of the nodes' 170.
+
+| | Limit | As they came, seed 81001 | Selected, 81002 | Routed and growing, 81003 |
+|---|---|---|---|---|
+| **Typical read:** without caches; steady; in the launch, ms | 3.3 cold | 21; 20; 21 | 21; 19; 22 | 20 |
+| Its stages in the launch: lag, client, gateway, **fetch**, body | | 0.7, 0.9, 0.2, **18.7**, 0.1 | 0.7, 0.9, 0.1, **20.9**, 0.1 | 0.4, **10.1**, 0.1, 8.6, 2.5 |
+| **p99,** steady; in the launch | about 20 ms | infinite | 769; 675 ms | infinite |
+| The median generator's p99, steady; in the launch | | 145; 102 ms | 93; 115 ms | 305 ms |
+| Stages of the slowest 1% that succeeded | | 26, **1,311**, 63, 228, 8 | 8, **974**, 82, 237, 1 | 5, **2,638**, 0, 11, 211 |
+| Failed background reads: without caches; steady; in the launch, % | 0 | 3.6; 7.3; 3.0 | 1.3; 0.8; 0.3 | 2.6 |
+| Generators with over 1,000 failures, in the same runs | 0 | 7; 9; 5 | 3; 1; 1 | 23 |
+| Their steal time | | 12 to 49% | 10 to 41% | 4 to 44% |
+| **Phase: the controller starts the epoch** | 0.1 s | 4.5 s | 2.5 s | 2.0 s |
+| **Phase: a new owner holds its data:** median; p90; last | 9 s (routed: 2.2) | 25; 41 s; not by 45 | 27; 41 s; not by 45 | 10; 13; 39 s |
+| Gateway VMs (median): Gimbal, generator, steal, idle; the rest is the tunnels, % | | 15, 8, 12, 46 | 16, 8, 9, 47 | 21, 0, 11, 39 |
+| Node VMs (median): Gimbal, steal, idle; waiting for a disk, % | | 18, 13, 48; 0 | 19, 17, 43; 0 | 9, 26, 55; 0 |
+| Cores of Gimbal | 16 | 171 | 178 | 119 |
+| A gateway's resident memory beyond its cache: median, last | | 262, 677 MiB | 228, 623 MiB | 278, 333 MiB |
+| Storing the corpus | 5 s | 178 s | 204 s | 35 s |
+
+### What stands in the way
+
+- **A gateway whose VM is starved for a few seconds still collapses, and stays so** ([bug 509](../bugs/bug-509-fleet-latency.md)). Its clients' retries, on the same VM, then fill the cores: the failing VMs were about 5% idle, some at only 10 to 14% of steal time.
+  **Wrong guess: that the loss of whole copies was the cause.** The collapsed gateways now read 2,000 to 11,000 copies instead of 5 to 160, and collapse as before. These VMs cannot separate the gateway's part from the generator's.
+- **The ratio of 0.88 in the selected run means nothing,** since such gateways set its steady p99. The median generator's ratio is 1.2.
+- **The fleet shows no gain in cores.** It took 171 and 178, against a target of 130, and 155 in the third table. Steal time makes the figures of different pools incomparable, and no run had both builds on the same VMs.
+- **Handover is no longer stuck,** but takes three times its line-rate time at the median, and 90% of the new owners now finish within the run. Reads leave the sources 8.6 Gbit/s, which it reaches for about 15 s.
+- **The typical gateway's memory is near its target** of 256 MiB, after 300 in the fourth table. A collapsed one's is not.
+- **The routed fleet gives way at its generators.** The starved ones shed reads from the first second. The median read stays at 15 ms up to 110,000 reads/s, which is 2.1 Gbit/s for each generator, and takes 100 ms at 138,000: the tunnels carry 2.5.
+  Gimbal then took 115 cores, and the nodes' uplinks were 20% in use. So the product's own limit is above what this network can show.
+- **Storing the corpus took twice as long as in the fourth table,** whose two runs took 85 and 140 s. A first public upload now also [reserves its generation](../bugs/bug-7304-private-upload-revives-failed-public-write.md). That and the steal time were not separated.
