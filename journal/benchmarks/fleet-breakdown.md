@@ -253,8 +253,8 @@ Does `fleet` keep its "must hold" on VMs as they come, and with a selection? Is 
   **Wrong guess: that the loss of whole copies was the cause.** The collapsed gateways now read 2,000 to 11,000 copies instead of 5 to 160, and collapse as before. These VMs cannot separate the gateway's part from the generator's.
 - **The ratio of 0.88 in the selected run means nothing,** since such gateways set its steady p99. The median generator's ratio is 1.2.
 - **The fleet shows no gain in cores.** It took 171 and 178, against a target of 130, and 155 in the third table. Steal time makes the figures of different pools incomparable, and no run had both builds on the same VMs.
-- **Handover is no longer stuck,** but takes three times its line-rate time at the median, and 90% of the new owners now finish within the run. Reads leave the sources 8.6 Gbit/s, which it reaches for about 15 s.
+- **Handover** takes three times its line-rate time at the median (25 and 27 s, after 32 in the fourth table), and 90% of the new owners finish within the run. It moves 7 to 8.6 Gbit/s for about 15 s, which is what reads leave the sources.
 - **The typical gateway's memory is near its target** of 256 MiB, after 300 in the fourth table. A collapsed one's is not.
 - **The routed fleet gives way at its generators.** The starved ones shed reads from the first second. The median read stays at 15 ms up to 110,000 reads/s, which is 2.1 Gbit/s for each generator, and takes 100 ms at 138,000: the tunnels carry 2.5.
   Gimbal then took 115 cores, and the nodes' uplinks were 20% in use. So the product's own limit is above what this network can show.
-- **Storing the corpus took twice as long as in the fourth table,** whose two runs took 85 and 140 s. A first public upload now also [reserves its generation](../bugs/bug-7304-private-upload-revives-failed-public-write.md). That and the steal time were not separated.
+- **Storing the corpus took twice as long as in the fourth table,** whose two runs took 85 and 140 s. A first public upload now also [reserves its generation](../bugs/bug-7304-private-upload-revives-a-hidden-public-record.md). That and the steal time were not separated.

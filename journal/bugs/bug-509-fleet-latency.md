@@ -52,3 +52,5 @@ At `0416ac3d`, `fleet` passed on two seeds, and failed 0.84% of its reads on a t
 
 Two causes have since been removed, as bugs [7820](bug-7820-backlog-outlasts-a-shortage-of-cores.md) and [7821](bug-7821-gateway-serves-abandoned-reads.md). A storm of retries at a starved gateway still lasts,
 also with [four further policies](../design/overload.md#a-starved-gateways-hidden-queue).
+
+At `5e95acd6`, with those fixes and that of [7840](bug-7840-gateway-never-starts-to-read-copies.md), one to nine gateways collapsed in each run of the full fleet ([the fifth table](../benchmarks/fleet-breakdown.md#the-fifth-table)).
