@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"runtime"
 	"syscall"
 	"unsafe"
@@ -127,6 +128,17 @@ func IsOtherFile(a, b fs.FileInfo) bool {
 	first, isFirstSystemFile := a.Sys().(*syscall.Stat_t)
 	second, isSecondSystemFile := b.Sys().(*syscall.Stat_t)
 	return isFirstSystemFile && isSecondSystemFile && (first.Dev != second.Dev || first.Ino != second.Ino)
+}
+
+// HasOtherPath reports whether path, which info describes, is a symbolic link or a file with another hard link. It reports true
+// if it cannot tell.
+func HasOtherPath(path string, info fs.FileInfo) bool {
+	status, isSystemFile := info.Sys().(*syscall.Stat_t)
+	if !isSystemFile {
+		return false
+	}
+	linkInfo, err := os.Lstat(path)
+	return err != nil || linkInfo.Mode()&fs.ModeSymlink != 0 || !info.IsDir() && status.Nlink > 1
 }
 
 // mapHugeBuffer returns nil if the kernel refuses. The memory is outside the Go heap, and is unmapped once

@@ -18,6 +18,9 @@ func GetAllocatedSize(info fs.FileInfo) int64 { return info.Size() }
 // IsOtherFile reports false, since only Linux compares inodes.
 func IsOtherFile(_, _ fs.FileInfo) bool { return false }
 
+// HasOtherPath reports false, since only Linux inspects links.
+func HasOtherPath(string, fs.FileInfo) bool { return false }
+
 func punchHole(vfs.File, int64, int64) error { return errors.ErrUnsupported }
 
 func mapHugeBuffer() *Buffer { return nil }

@@ -78,6 +78,10 @@ func (g *garbageCollector) eraseVerifiedPairs(ctx context.Context, path string, 
 	} else if err != nil {
 		return err
 	}
+	// The other path may be that of a backup, or of the listed segment with the only copy of a pair.
+	if disk.HasOtherPath(path, info) {
+		return nil
+	}
 	file, err := g.store.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {
 		return err

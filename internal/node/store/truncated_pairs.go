@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vanterra/gimbal/internal/node/disk"
 )
 
 // A segment in lost+found can end within a pair. No import can use that pair, unless a stalled copy still completes it. So the
@@ -44,6 +46,9 @@ func (g *garbageCollector) eraseTruncatedPairs(ctx context.Context) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
+	if info, statError := fileSystem.Stat(directory); statError == nil && disk.HasOtherPath(directory, info) {
+		names = nil // The directory of a backup, or that of the segments.
+	}
 	defer g.publishSetAsideBlobs()
 	maps.DeleteFunc(g.setAsideFiles, func(name string, _ *setAsideFile) bool { return !slices.Contains(names, name) })
 	for _, name := range names {
@@ -69,6 +74,10 @@ func (g *garbageCollector) checkSetAsideFile(ctx context.Context, path, name str
 	info, err := g.store.config.FS.Stat(path)
 	if err != nil || info.IsDir() {
 		return err
+	}
+	if disk.HasOtherPath(path, info) { // eraseVerifiedPairs would skip it. It is scanned after the other link is removed.
+		delete(g.setAsideFiles, name)
+		return nil
 	}
 	known := g.setAsideFiles[name]
 	if known == nil || known.size != info.Size() {
