@@ -69,7 +69,7 @@ var mutations = map[string][]patch{
 	"intent-quorum":          {{"internal/gateway/upload/commit_lock.go", "case withPrecondition.Count() < tally", "case false && withPrecondition.Count() < tally"}},
 	"settlement-delay":       {{"internal/gateway/upload/resolution.go", "settlementDelay = 60 *", "settlementDelay = 0 *"}},
 	"resolution-reservation": {{"internal/gateway/upload/plan.go", "|| p.current != nil\n", "|| p.current != nil || p.onResolved != nil\n"}},
-	"write-back":             {{"internal/wire/lookup.go", "tally.listWriteBack(poll.owned)", "nil"}},
+	"write-back":             {{"internal/wire/lookup.go", "append(tally.listWriteBack(poll.owned), header.WriteBack...)", "nil"}},
 	"first-votes":            {{"internal/gateway/upload/first_write.go", "if s.firstVotes == nil {", "if true {"}},
 	"abandonment-quorum": {
 		{"internal/gateway/upload/put.go", "tally.Abandoned.Count() >= params.GetDecodeThreshold()", "!tally.Abandoned.IsEmpty()"},
