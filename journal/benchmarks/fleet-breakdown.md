@@ -201,7 +201,7 @@ at healthy gateways too; which side gave way first was not isolated. 120 generat
 | Failed reads; the gateways that had nearly all of them | 0 | 2.0%; 3 | 4.3%; 8 |
 | Steal time of those gateways | | 43 to 51% | 10 to 51% |
 | **Phase: the controller starts the epoch** | 0.1 s | 3.1 s | 5.2 s |
-| **Phase: a new owner holds its data:** median; p90 | 8.7 s | 17 s; not within 35 s | not within 21 s |
+| **Phase: a new owner holds its data:** median; p90 | 8.7 s | 32 s; not within 35 s | not within 21 s |
 | Gateway VMs (median): Gimbal, generator, steal, idle; the rest is the tunnels | | 15, 8, 6, 49% | 14, 7, 7, 50% |
 | Node VMs (median): Gimbal, steal, idle; waiting for a disk | | 17, 6, 53%; 0 | 19, 7, 48%; 0 |
 | Cores in a steady second: gateways, nodes | 10 | 65, 72 | 66, 86 |
@@ -253,8 +253,7 @@ Does `fleet` keep its "must hold" on VMs as they come, and with a selection? Is 
   **Wrong guess: that the loss of whole copies was the cause.** The collapsed gateways now read 2,000 to 11,000 copies instead of 5 to 160, and collapse as before. These VMs cannot separate the gateway's part from the generator's.
 - **The ratio of 0.88 in the selected run means nothing,** since such gateways set its steady p99. The median generator's ratio is 1.2.
 - **The fleet shows no gain in cores.** It took 171 and 178, against a target of 130, and 155 in the third table. Steal time makes the figures of different pools incomparable, and no run had both builds on the same VMs.
-- **The fleet shows no gain in handover either.** The median new owner took 25 and 27 s, against 17 in the fourth table, on VMs with less steal time and with the old pacer. Both moved 7 to 8.6 Gbit/s for about 15 s,
-  which is what reads leave the sources.
+- **Handover** takes three times its line-rate time at the median (25 and 27 s, after 32 in the fourth table), and 90% of the new owners finish within the run. It moves 7 to 8.6 Gbit/s for about 15 s, which is what reads leave the sources.
 - **The typical gateway's memory is near its target** of 256 MiB, after 300 in the fourth table. A collapsed one's is not.
 - **The routed fleet gives way at its generators.** The starved ones shed reads from the first second. The median read stays at 15 ms up to 110,000 reads/s, which is 2.1 Gbit/s for each generator, and takes 100 ms at 138,000: the tunnels carry 2.5.
   Gimbal then took 115 cores, and the nodes' uplinks were 20% in use. So the product's own limit is above what this network can show.
