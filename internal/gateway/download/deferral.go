@@ -1,6 +1,7 @@
 package download
 
 import (
+	"github.com/vanterra/gimbal/internal/base/trial"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -53,7 +54,7 @@ func (t queueTrend) addSample(now time.Time, elapsed, delay time.Duration) queue
 // square of the queue.
 func (f *fetch) getStripeLimit() float64 {
 	typical := f.downloader.stats.Load()
-	if !f.MayDefer || f.Class != rpc.ClassRead || typical.linkRate == 0 || f.StripeCount <= minStripeLimit {
+	if trial.IsOn('N') || !f.MayDefer || f.Class != rpc.ClassRead || typical.linkRate == 0 || f.StripeCount <= minStripeLimit {
 		return math.Inf(1)
 	}
 	trend := typical.queueTrend

@@ -2,6 +2,7 @@ package download
 
 import (
 	"cmp"
+	"github.com/vanterra/gimbal/internal/base/trial"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -167,7 +168,16 @@ func (f *fetch) getSliverTime() time.Duration {
 	return toDuration(f.downloader.stats.Load().secondsPerByte * float64(f.fullSliverSize))
 }
 
-func (f *fetch) getRequestCost() float64 { return f.downloader.stats.Load().requestCost }
+func (f *fetch) getRequestCost() float64 {
+	typical := f.downloader.stats.Load()
+	switch {
+	case trial.IsOn('F'):
+		return unlimitedRequestCost
+	case trial.IsOn('R'):
+		return min(max(typical.requestCost, f.downloader.responseTimes.getMedian().Seconds()-typical.latencySeconds), unlimitedRequestCost)
+	}
+	return typical.requestCost
+}
 
 // findMissingSlivers returns what the stripes lack. Stripes with equal needs are merged while their slivers take
 // little longer than a request costs. Until the size is known, it covers the stripes that a blob probably has.
@@ -178,6 +188,9 @@ func (f *fetch) findMissingSlivers() (needs []missingSlivers) {
 	mayBeDeferred := float64(f.StripeCount) > f.stripeLimit
 	if mayBeDeferred {
 		assumedCount, setSize = firstStripeCount, max(setSize, firstStripeCount)
+		if trial.IsOn('E') {
+			assumedCount, setSize = 4, max(setSize, 4)
+		}
 	}
 	if !f.hasLayout {
 		stripes &= getLowBits(assumedCount)
