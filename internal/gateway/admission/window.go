@@ -2,7 +2,6 @@ package admission
 
 import (
 	"container/list"
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
@@ -72,9 +71,6 @@ func (w *window) hasRoom(now time.Time, cost int64, minCount int) bool {
 }
 
 func (w *window) getLimit(now time.Time) float64 {
-	if trial.IsOn('D') && w.nodeQueueDelay > 0 && !w.areLinksFull() {
-		return 2 * w.deliveredBytes.GetValue(now, w.baseDelay+TargetDelay)
-	}
 	return w.deliveredBytes.GetValue(now, w.baseDelay+TargetDelay)
 }
 
@@ -105,7 +101,7 @@ func (w *window) countDelivery(t *Ticket, now time.Time, isOverloaded, isQueueEm
 	// But t may have come from a peer's cache, and so have overtaken the nodes' queue.
 	for w.tickets.Len() > 0 {
 		oldest := w.tickets.Front().Value.(*Ticket)
-		if t.admissionTime.Sub(oldest.admissionTime) < TargetDelay+2*w.nodeQueueDelay && !(trial.IsOn('W') && t.admissionTime.Sub(oldest.admissionTime) >= TargetDelay) {
+		if t.admissionTime.Sub(oldest.admissionTime) < TargetDelay+2*w.nodeQueueDelay {
 			break
 		}
 		w.removeTicket(oldest)

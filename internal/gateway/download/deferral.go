@@ -1,7 +1,6 @@
 package download
 
 import (
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -54,7 +53,7 @@ func (t queueTrend) addSample(now time.Time, elapsed, delay time.Duration) queue
 // square of the queue.
 func (f *fetch) getStripeLimit() float64 {
 	typical := f.downloader.stats.Load()
-	if trial.IsOn('N') || !f.MayDefer || f.Class != rpc.ClassRead || typical.linkRate == 0 || f.StripeCount <= minStripeLimit {
+	if !f.MayDefer || f.Class != rpc.ClassRead || typical.linkRate == 0 || f.StripeCount <= minStripeLimit {
 		return math.Inf(1)
 	}
 	trend := typical.queueTrend

@@ -1,7 +1,6 @@
 package download
 
 import (
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
@@ -90,7 +89,6 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 		delay, overrunTime = streamDelayFactor*delay, streamDelayFactor*overrunTime
 	}
 	isStraggler := stragglerDivisor*len(f.requests) <= f.sentCount && f.Class != rpc.ClassStream
-	isStraggler = isStraggler && !trial.IsOn('S')
 	if isStraggler {
 		overrunTime = r.predicted + delay/stragglerDelayDivisor
 	}
@@ -99,9 +97,6 @@ func (f *fetch) checkRequest(r *request, delay time.Duration) {
 	if remaining <= 0 {
 		// If no node at all has answered since the fetch began, other nodes would be no faster.
 		hasRecentReply := f.downloader.arrivalNanoseconds.Load() >= int64(f.beginTime.Sub(f.downloader.creationTime))
-		if trial.IsOn('H') && !f.MayDefer && f.Class == rpc.ClassRead && !isStraggler {
-			hasRecentReply = false // The gateway refuses reads.
-		}
 		isTimedOut := silence >= requestTimeout || f.now.Sub(r.progressTime) >= requestTimeout+overrunTime
 		if isTimedOut || hasRecentReply && f.trySpend(f.countPendingBytes(r)) {
 			if silence >= delay {

@@ -47,10 +47,7 @@ func TestScenarioReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := replay{t: t, model: download.NewScenarioModel(t, s.Cluster.Nodes, int(s.Cluster.LinkMbit)), paths: map[*workload.Blob]string{}}
 		view := &membership.View{Committee: r.model.Committee}
-		view.RoutingState.FillAddresses = map[string]string{}
-		for index := range r.model.Downloaders {
-			view.RoutingState.FillAddresses[fmt.Sprint("g", index)] = fmt.Sprint("g", index)
-		}
+		view.RoutingState.FillAddresses = map[string]string{"g0": "g0", "g1": "g1"}
 		for index, downloader := range r.model.Downloaders {
 			g := gateway.New(gateway.Config{
 				Downloader: downloader, GetCommittee: func() *committee.Committee { return view.Committee }, CacheBytes: int64(s.Cluster.CacheMB * 1e6),

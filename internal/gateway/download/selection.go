@@ -2,7 +2,6 @@ package download
 
 import (
 	"cmp"
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -168,16 +167,7 @@ func (f *fetch) getSliverTime() time.Duration {
 	return toDuration(f.downloader.stats.Load().secondsPerByte * float64(f.fullSliverSize))
 }
 
-func (f *fetch) getRequestCost() float64 {
-	typical := f.downloader.stats.Load()
-	switch {
-	case trial.IsOn('F'):
-		return unlimitedRequestCost
-	case trial.IsOn('R'):
-		return min(max(typical.requestCost, f.downloader.responseTimes.getMedian().Seconds()-typical.latencySeconds), unlimitedRequestCost)
-	}
-	return typical.requestCost
-}
+func (f *fetch) getRequestCost() float64 { return f.downloader.stats.Load().requestCost }
 
 // findMissingSlivers returns what the stripes lack. Stripes with equal needs are merged while their slivers take
 // little longer than a request costs. Until the size is known, it covers the stripes that a blob probably has.
@@ -188,9 +178,6 @@ func (f *fetch) findMissingSlivers() (needs []missingSlivers) {
 	mayBeDeferred := float64(f.StripeCount) > f.stripeLimit
 	if mayBeDeferred {
 		assumedCount, setSize = firstStripeCount, max(setSize, firstStripeCount)
-		if trial.IsOn('E') {
-			assumedCount, setSize = 4, max(setSize, 4)
-		}
 	}
 	if !f.hasLayout {
 		stripes &= getLowBits(assumedCount)

@@ -3,12 +3,8 @@ package load
 import (
 	"context"
 	"errors"
-	"fmt"
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,17 +56,6 @@ func (g *Generator) Run(ctx context.Context, requests []workload.Request) {
 	defer raisePriority()()
 	g.FailureCauses, g.Breakdown = map[string]int64{}, measure.Breakdown{}
 	ctx, cancel := context.WithCancel(ctx)
-	if period, _ := time.ParseDuration(os.Getenv("TRIAL_PERIOD")); period > 0 {
-		go func() {
-			variants := strings.Split(os.Getenv("TRIAL_VARIANTS"), ",")
-			for index := 0; wait.SleepUntil(ctx, g.Recorder.StartTime.Add(time.Duration(index)*period-period/8)); index++ {
-				clear(trial.Flags)
-				for _, letter := range variants[index%len(variants)] {
-					trial.Flags[letter] = 1
-				}
-			}
-		}()
-	}
 	g.sendRequests(ctx, requests)
 	cancel()
 	g.tasks.Wait()
@@ -141,9 +126,6 @@ func (g *Generator) performRequest(ctx context.Context, request *workload.Reques
 	group := measure.Group{
 		Kind: request.Kind, Size: measure.GetSizeClass(request.Length), IsCold: request.IsCold,
 		IsImpaired: request.IsImpaired, IsCacheHit: result.isCacheHit,
-	}
-	if os.Getenv("TRIAL_FILE") != "" {
-		fmt.Fprintln(os.Stderr, "READ", request.At.Seconds(), request.Kind, request.Length, latency.Seconds()*1000, result.err == nil, strings.ReplaceAll(result.status.serverTiming, " ", ""))
 	}
 	if result.err != nil {
 		latency = measure.Infinite

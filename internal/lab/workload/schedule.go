@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -171,13 +170,6 @@ func (w *Workload) appendCrowd(requests []Request) []Request {
 			continue
 		}
 		item := blobs[random.IntN(len(blobs))]
-		if period, _ := time.ParseDuration(os.Getenv("TRIAL_PERIOD")); period > 0 {
-			if at%period >= period/2 {
-				continue
-			}
-			size := len(blobs) / 7
-			item = blobs[int(at/period)%7*size+random.IntN(size)]
-		}
 		requests = append(requests, Request{At: at, Kind: measure.Crowd, Blob: item, Length: item.Size, Route: random.Uint32() >> 1})
 	}
 	return requests

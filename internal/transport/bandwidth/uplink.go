@@ -1,7 +1,6 @@
 package bandwidth
 
 import (
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,9 +143,6 @@ func (u *Uplink) getHysteresis(class Class, now time.Time) int {
 	}
 	_, threshold := u.getLimits(class, now)
 	lateSeconds := max(u.lateness.GetValue(now, latenessTimeConstant)-normalLateness.Seconds(), 0)
-	if trial.IsOn('L') {
-		lateSeconds = 0
-	}
 	return max(getQuantum(u.meter.rate, quantumTime, minReadBacklog)-threshold, 0) + int(latenessFactor*lateSeconds*u.meter.rate)
 }
 
