@@ -255,3 +255,33 @@ has it, and the next commit removed it. `launch` by the same method, with the la
 The unpatched `busy-cores --set duration=40s --set settle=0s --seed 29360` ran once at `a8f6e91c`. The launch's 20 s had a p99 of 40 ms, a ratio of **1.87** and a cold ratio of 1.83, and no read failed. Both parts together miss the target of 1.5, with 1.56.
 
 **What stands in the way.** The cores are still full for 0.8 to 1 s. The worst trials have a second peak of slow reads when the epoch starts, 0.4 to 0.8 s after the crowd, and one of six came to about the limit.
+
+## The first second in the lean layout
+
+One `perf record -g` of `busy-cores --scale 0.2` with a notice of 6 s, on six cores that other programs shared. Values are CPU ms in one second:
+
+| | Before the launch | Its first second | Its third |
+|---|---|---|---|
+| Gateways: receiving slivers and fills, sending requests and fills, fetching and decoding | 320 | 652 | 318 |
+| Gateways: writing bodies | 54 | 99 | 105 |
+| Gateways: handshakes, page faults and collection | 22 | 38 | 15 |
+| Gateways: the scheduler, HTTP and the rest | 163 | 326 | 193 |
+| Nodes: the committee and handshakes | 3 | 120 | 37 |
+| Nodes: handover and index sync | 67 | 70 | 84 |
+| Nodes: reads, the scheduler and the rest | 1,215 | 1,379 | 892 |
+| Controller | 34 | 226 | 78 |
+
+That second takes 1.2 CPU s more than the third. The epoch's start is about a fifth of that, and nearly all the rest is the crowd's first fetches. The crowd's bodies are 3% of the second, so sending them last would gain little.
+
+A patched lab then launched 68 blobs for one second in every two, on 41 nodes and four cores, with slow links but no rotation, at 1% of steal time. It switched the variant each time, for eight launches each.
+Values are geometric means over the launches, of the background's latency in that second:
+
+| Variant | p85 and its range, ms | p97, ms |
+|---|---|---|
+| Unchanged | 46 (27 to 117) | 88 |
+| The request cost follows the time to a reply's first part, up to 16 ms | 51 (31 to 87) | 90 |
+| A fetch that may be deferred first asks for four stripes | 58 (42 to 88) | 119 |
+| No early hedges of stragglers | 53 (34 to 92) | 90 |
+
+None is a gain, and the launches differ too much to resolve a fifth. On 41 nodes a fetch also has fewer requests to save than on 150. Only 3% of the reads were hedged. Of the slowest 1%, 65% had been deferred and 25% were fills,
+so the tail is mostly where the deferral puts it. The variants and the lab's patch are in the commit "Try five read policies for busy cores, switched within one run of the lab".

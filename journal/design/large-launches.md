@@ -149,4 +149,18 @@ On cores that other programs filled, `launch-large` failed 7 to 18% of its reads
 | | Doubled | 1,039, 3,154 | 955, infinite | 1,239; 2,431 |
 
 So the [admission window](admission.md) then limits the throughput, not the links: it takes the delay for a queue of its own fetches. It was not widened, because it is also what bounds that queue where the reads themselves fill the
-cores, which virtual time cannot show, and no quiet machine was free for `overload`. The next trial is a wider window only while the nodes report limited links without a queue.
+cores, which virtual time cannot show, and no quiet machine was free for `overload`.
+
+**A doubled window only while limited links have under 100 ms of queue was then tried, and not adopted.** It helps where other programs take the nodes' cores, and harms where the reads themselves do.
+The real runs of a cell had one seed and ran at the same time. Cells are refusals, unchanged and then doubled:
+
+| | First seed | Second | Third |
+|---|---|---|---|
+| The replay with a median delay of 6 ms | 3,210, 301 | 86, 70 | 8,106, 1,054 |
+| `launch-large --scale 0.16`, two labs and 18 busy loops on six cores | 85, 85 | 7, 45 | 926, 859 |
+| The same with 54 busy loops | 1,674, 1,474 | 2,676, 1,674 | 2,003, 633 |
+| Its failed reads, % | 2.7, 4.3 | 10.3, 4.8 | 3.5, 0 |
+| `half-cores --scale 0.08`, on two cores each | 2, **114** | 2,048, **3,664** | 9, **672** |
+
+In `half-cores` the background's p95 also rose, from 505, 1,888 and 606 ms to 970, 2,360 and 1,251. With 54 loops the links were still about 70% used, and the wider window did not raise that. `overload` was not run.
+A gateway would have to know whose work fills the nodes' cores. The trial is in the commit "Try five read policies for busy cores, switched within one run of the lab".

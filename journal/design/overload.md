@@ -116,6 +116,28 @@ At `d74b435e`, another seed had 1.40 with 72% and 0.3%. Neither scenario has bee
 The first pair had a `live_ratio` of 1.49 and 2.38. A quiet machine has to tell the steal time from the changes, of which the window's rule is the likeliest cause.
 One further run of `busy-cores` after them, with its control runs, had a ratio of 3.9 at 8.7% of steal time. Nothing was done for [bug 5740](../bugs/bug-5740-launch-on-busy-cores.md) itself.
 
+### Reverting them does not speed up `live`
+
+Each pair is two labs with one seed at the same time, on three cores each, which they swap between pairs. The runs take 10 or 12 s, without control runs, so they give no ratio.
+*Window* reverts the allowance for the nodes' queue, and *timer* that for the uplink's late timer. Cells are p99 in ms, unchanged and then reverted.
+
+| Scale; cores' load | Reverted | Background | Live reads | Steal time, % |
+|---|---|---|---|---|
+| 0.1; 49 to 64% | Window | 413, 1,292; 533, 561; 246, 264 | 485, 1,050; 361, 443; 174, 153 | 1 to 8 |
+| | Timer | 388, 391; 565, 527; 1,423, 1,451 | 400, 299; 439, 445; 1,268, 922 | 1 to 15 |
+| | Both | 556, 560; 456, 417; 703, 576 | 415, 317; 245, 264; 428, 538 | 0 to 7 |
+| 0.15; 76 to 78% | Both | 1,946, infinite; 1,205, 1,418; 1,451, infinite | 1,480, infinite; 1,104, 1,188; 872, infinite | 1 to 4, and 12 in the last reverted run |
+
+At the lower load, the unchanged build's background was slower in three pairs of nine, and its live reads in four. The one consistent difference is the crowd's p99, which was 13 to 22% lower with both reverted, but not with either alone.
+At the higher load, the reverted build refused 2.6 to 22 times as many reads. So both rules stay. These clusters have only 10 or 15 nodes, and would not resolve a tenth.
+
+### Fewer hedges during refusals
+
+A gateway that had just refused a read hedged only stragglers and timeouts. In `half-cores --scale 0.08`, with three labs at once on two cores each, it refused 4, 522 and 2,412 reads, against 2, 2,048 and 9. That is no gain.
+Only 1 to 2% of those runs' reads were hedged at all, so hedges are not what prolongs that shortage. The trial is in the commit "Try five read policies for busy cores, switched within one run of the lab".
+
+**The third of those runs had a refusal after 1,863 ms,** while the generator shared the cluster's cores. The other eight had at most 841. It was not traced or repeated.
+
 ## A starved gateway's hidden queue
 
 [Bug 7821](../bugs/bug-7821-gateway-serves-abandoned-reads.md). The runs are `fleet --scale 0.02` without events, with `gateway_cores=1` and a `gateway_throttle`, while another process takes that core for 1 to 3 s.
