@@ -72,6 +72,8 @@ type connection struct {
 	// Offsets count the body bytes of messages since the connection began.
 	sentOffset, creditOffset, announcedOffset int64
 	announcedClass                            Class
+	// grantSizes has the bytes that the last two credits have added.
+	grantSizes [2]int64
 	// sendTime is when a lane with credits last sent body bytes.
 	sendTime time.Time
 
@@ -141,6 +143,7 @@ func (c *connection) readFrames(reader *frameReader) error {
 		case frameCredit:
 			c.mutex.Lock()
 			if f.offset > c.creditOffset {
+				c.grantSizes = [2]int64{c.grantSizes[1], f.offset - c.creditOffset}
 				c.creditOffset, c.creditTicks = f.offset, 0
 			}
 			if c.queuedSize > 0 && !c.isWaiting {

@@ -114,6 +114,15 @@ func (c *connection) waitForSendableSize() int {
 	return min(c.getSendableSize(), c.admittedSize)
 }
 
+// limitToGrant keeps an upload from merging several grants into one write. That could exceed the burst of a shaper, which
+// then delivers single segments, each of which wakes the receiver. The last grant of a message is a short one.
+func (c *connection) limitToGrant(size int) int {
+	if c.lane != ClassWrite {
+		return size
+	}
+	return int(min(int64(size), max(c.grantSizes[0], c.grantSizes[1], bandwidth.MaxUnscheduledSize)+bandwidth.StandingCredit))
+}
+
 // writeFrames writes batches until the rest must wait for the uplink or for credit.
 func (c *connection) writeFrames() {
 	uplink := c.endpoint.uplink
@@ -121,7 +130,7 @@ func (c *connection) writeFrames() {
 	defer c.mutex.Unlock()
 	c.stopFlushTimer()
 	for c.err == nil {
-		size, permit := c.waitForSendableSize(), bandwidth.Grant{}
+		size, permit := c.limitToGrant(c.waitForSendableSize()), bandwidth.Grant{}
 		switch {
 		case size > bandwidth.MaxUnscheduledSize:
 			permit = uplink.RequestWrite(&c.sender, c.queue[0].urgency, size)
