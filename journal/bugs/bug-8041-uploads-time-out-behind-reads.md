@@ -7,7 +7,7 @@
 **Cause.** Uploads take turns by group, and only their count was limited. Under lasting overload each large one got ever fewer turns.
 
 **Fix.** Once writes have waited 5 s for cores, a gateway estimates how long the uploads that it is sending would delay a new one, from their sizes and its recent
-rate. Beyond 15 s it answers 503 `overloaded` with `Retry-After`, before it reads the body. [The design entry](../design/uploads-beside-reads.md#refusing-uploads) has the numbers.
+rate. Beyond 10 s it answers 503 `overloaded` with `Retry-After`, before it reads the body. [The design entry](../design/uploads-beside-reads.md#refusing-uploads) has the numbers.
 
 **Tests.** `TestUploadBehindALongQueueIsRefusedBeforeItsBodyOnlyWhileCoresAreYielded` and `TestQueueTimeCountsOnlyTheBytesThatCompeteWithAnUpload`.
 

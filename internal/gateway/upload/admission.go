@@ -15,7 +15,8 @@ import (
 // journal/design/uploads-beside-reads.md has the measurements behind these values.
 const (
 	// maxSendQueueTime is the longest expected delay by other uploads that is admitted while uploads yield cores to reads.
-	maxSendQueueTime     = 15 * time.Second
+	// Later uploads can double that delay.
+	maxSendQueueTime     = 10 * time.Second
 	sendRateTimeConstant = 3 * time.Second
 	// maxEstimatedSize limits that estimate to the first bytes of an upload, or two huge ones would exclude each other.
 	maxEstimatedSize = 64 << 20

@@ -64,7 +64,7 @@ func TestQueueTimeCountsOnlyTheBytesThatCompeteWithAnUpload(t *testing.T) {
 		queue.addUpload(10 * groupSize)
 		remove := queue.addUpload(10 * groupSize)
 		require.True(t, queue.exceedsMaxWait(10*groupSize, groupSize))
-		require.False(t, queue.exceedsMaxWait(5*groupSize, groupSize))
+		require.False(t, queue.exceedsMaxWait(4*groupSize, groupSize))
 		remove()
 		require.False(t, queue.exceedsMaxWait(1<<40, groupSize))
 	})
