@@ -171,3 +171,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The upgrade from d74b435e under load (model-tested)](reviews/upgrade-under-load.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
 - [Review of write intents (model-tested)](reviews/write-intents.md)
+- [The upload pacer](reviews/upload-pacer.md)

@@ -7,6 +7,6 @@ The launch with uploads has a p99 of 343 ms, against 102 without them and a targ
 
 **Cause.** On links of 50 Mbit/s a write has about 17 KB, and wakes its node about four times. A small upload makes two calls to each of up to 64 nodes.
 
-**Attempts.** [The design entry](../design/uploads-beside-reads.md#cheaper-uploads) has them. None saved more than a tenth of the CPU time, and half is needed.
+**Attempts.** [The design entry](../design/uploads-beside-reads.md#cheaper-uploads) has them. None saved a tenth of the CPU time beyond the noise, and half is needed.
 
 **Test.** `TestUploadsBesideALaunchAreStoredAndKeepItsLatency`, an expected failure.

@@ -85,15 +85,15 @@ At 20% the uploads were at their floor, probably because handover filled the cor
 ## Missed targets
 
 - **`uploads`: a ratio of 3.8 over 14 s, against 3 and 1.5,** and 2.6 after the first 2 s. The launch's first second sets the p99: its p95 is 219 ms while the downlinks carry only 30 MB/s.
-  The defined 60 s were not run.
-- **Half of its uploads are not certified in time.** They offer 312 MB/s of slivers, which takes about 7 cores, and the reads leave about 6. Over 60 s the backlog will pass the uploads' timeout.
+  The defined 60 s were run only [at a small scale](#refusing-uploads).
+- **Half of its uploads are not certified in time.** They offer 312 MB/s of slivers, which takes about 7 cores, and the reads leave about 6. The excess [is refused](#refusing-uploads). This is [bug 8042](../bugs/bug-8042-uploads-need-more-cores-than-a-launch-leaves.md).
 - **The launch with uploads: 343 ms against 80.** Without any upload it has 102. An upload of 0.8 MB costs 175 ms of CPU time on 100 nodes, so 18 a second take the cores from 67 to 90%.
   The pacer protects the first seconds (a p95 of 201 and 120 against 415 and 399), but eight gateways' floors then exceed the demand, and the backlog saturates seconds 5 to 8.
   A lower floor would fail uploads instead. Only a cheaper upload meets this target: [its calls and wake-ups on 64 nodes](../benchmarks/upload-floors.md) are three quarters of its cost.
 
 ## Costs
 
-On cores that are over 88% busy, uploads beside reads take longer, whatever keeps the cores busy. A node that lags meanwhile is left to repair sooner: a gateway abandoned 97 transfers instead of 12 and 22.
+On cores that are over 88% busy, uploads beside [enough reads](../bugs/bug-8040-few-reads-slow-uploads-on-busy-cores.md) take longer, whatever keeps the cores busy. A node that lags meanwhile is left to repair sooner: a gateway abandoned 97 transfers instead of 12 and 22.
 Where uploads take most of the cores the rate oscillates: in virtual time beside reads of 10%, they get 71% of the cores instead of 78%.
 Nodes on other machines than the gateway's are not protected.
 
@@ -106,3 +106,43 @@ Uploads alone are not paced. `gimbal-lab peers` at a scale of 0.3 on 6 shared co
 | With the pacer | 275, 309, 300 | 19.4, 18.2, 18.5 | 23 to 25 | 214, 256, 221 |
 
 Small uploads took 2 to 4% more CPU time in each pair, which is within the spread of one build.
+
+## Refusing uploads
+
+This is [bug 8041](../bugs/bug-8041-uploads-time-out-behind-reads.md). `uploads --scale 0.3 --set corpus.size_mb=2000` over 60 s on 4 cores, seed 4, with 249 uploads; **one run each**.
+The last two rows also have the two changes of the next section.
+
+| Longest expected delay | Timeouts | Refusals | Uploaded | Uploads' p50, s | Reads' p99 | Steal time |
+|---|---|---|---|---|---|---|
+| Any | 76 | 0 | 12% | 17.5 | 147 | 3.7% |
+| 15 s | 7 | 43 | 26% | 12.6 | 175 | 2.2% |
+| **10 s** | 3 | 39 | 31% | 8.7 | 115 | 0.9% |
+
+The estimate omits later arrivals and the upload's own time, and nothing is refused in the first 5 s, so a few uploads still time out. The scenario counts a refusal as an error, and still fails.
+
+## Cheaper uploads
+
+Uploads alone, on links of 50 Mbit/s and 6 cores of a shared VM. *Large* is 24 nodes and 109 MB/s of slivers from blobs of 0.2 to 20 MB. *Small* is 64 nodes and 47 MB/s from blobs of 0.5 to 1 MB.
+CPU time is that of nodes and gateways, in s per GB of slivers. **Equal runs differ by up to 15%,** so only the counts are reliable.
+
+A node receives a write of a large upload every 3 ms, and has 4.6 context switches for it. One is for the data. The timer of the next credit takes up to two, because the runtime polls
+in whole milliseconds. The runtime's monitor thread wakes for that timer too, and after every ordinary system call it polls until the process is idle.
+For a small upload a node has about 33 switches, 26 sleeps of that thread, 7 writes to sockets and 5 fsyncs, which were 6.
+The thread takes 12 to 14% of a node's CPU time, and the two signature checks 5%.
+
+| Option | Counts | CPU time |
+|---|---|---|
+| **The pairs share the index's fsync with the reservation** | 200 KB on 16 nodes: 18.3 to 18.7 fsyncs instead of 21.4 and 23.6 | Small: 61, 64, 55 against 55, 61, 55. No gain on tmpfs; a disk was not measured. |
+| **One grant in each write.** The first two had exceeded the shaper's burst. | Small: 213 to 244 packets per MB at the nodes instead of 416 to 452. The uploads' p99 is 91, 136, 74 ms against 131, 101, 105. | Small: 62, 66, 50 against 61, 64, 55 |
+| The reader writes the credit itself, and grants are at least 16 KB | Large: 254 and 256 switches per MB on the nodes, against 255 | 27.6, 25.9 against 25.2 to 26.9 |
+| `SO_RCVLOWAT` for the rest of a TLS record | Large: more acknowledgements, and no fewer switches | 31.7 against 29.3, beside other load |
+| A credit that is sent when data arrives, with a delay for the sender to wait, so the node needs no timer | Large: 224 switches. Within a burst, one for each write. | 26.3 |
+| That, with the second and third rows | Large: 214 and 219 switches | 24.1, 24.4 against 26.1, 26.6. In `uploads` at a scale of 0.4: 62 MB/s against 61. |
+
+The last four were prototypes, and were not committed. The best saves 8% for a change of the protocol, and nothing in the scenario.
+On fast links, one grant in each write took 16.7, 18.7 and 15.2 ms per upload of 200 KB against 16.7, 17.5 and 16.4. For 100 MB it took 19.1, 22.0 and 19.6 s/GB against 18.7, 19.3 and 18.7, so it may have cost a few percent there.
+It therefore exempts grants from 64 KiB on, and allows at least 16 KiB. That form was measured only beside other load: 314 packets per MB, and 27.7, 24.4 and 22.9 s/GB against 24.4, 22.9 and 23.8.
+
+**The obstacle.** At a scale of 0.4, the offered 125 MB/s of slivers need 3.1 of 6 cores, and reads, handover and the idle share leave about 1.5. So the cost must halve.
+Of a node's time with the best prototype, the scheduler and the monitor thread take 29%, the credits 12%, and the socket's reads with TLS 21%. Only fewer and larger writes reduce the first two,
+and a write of 12 ms of link time delays the requests of reads by as much. Slivers that are paced by the sender's kernel, under one credit for many packets, were not tried.

@@ -13,6 +13,9 @@ import (
 // maxControlSize limits the control frames that a peer can provoke without reading them.
 const maxControlSize = 1 << 20
 
+// maxOffloadSize is the largest packet that the kernel builds from a write.
+const maxOffloadSize = 64 << 10
+
 // sendControl queues a frame without a body, ahead of all messages. The caller holds the mutex.
 func (c *connection) sendControl(f frame) {
 	if len(c.control) > maxControlSize {
@@ -116,11 +119,13 @@ func (c *connection) waitForSendableSize() int {
 
 // limitToGrant keeps an upload from merging several grants into one write. That could exceed the burst of a shaper, which
 // then delivers single segments, each of which wakes the receiver. The last grant of a message is a short one.
+// Tiny grants still fill one TLS record together.
 func (c *connection) limitToGrant(size int) int {
-	if c.lane != ClassWrite {
+	grantSize := max(c.grantSizes[0], c.grantSizes[1], maxRecordContentSize)
+	if c.lane != ClassWrite || grantSize >= maxOffloadSize {
 		return size
 	}
-	return int(min(int64(size), max(c.grantSizes[0], c.grantSizes[1], bandwidth.MaxUnscheduledSize)+bandwidth.StandingCredit))
+	return min(size, int(grantSize)+bandwidth.StandingCredit)
 }
 
 // writeFrames writes batches until the rest must wait for the uplink or for credit.
