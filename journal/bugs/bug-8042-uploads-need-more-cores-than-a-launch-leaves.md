@@ -9,4 +9,5 @@ The launch with uploads has a p99 of 343 ms, against 102 without them and a targ
 
 **Attempts.** [The design entry](../design/uploads-beside-reads.md#cheaper-uploads) has them. None saved a tenth of the CPU time beyond the noise, and half is needed.
 
-**Test.** `TestUploadsBesideALaunchAreStoredAndKeepItsLatency`, an expected failure.
+**Test.** `TestUploadsBesideALaunchAreStoredAndKeepItsLatency`, an expected failure at a scale of 0.3. At 0.25, which has a seventh more cores per node than the
+full scenario, 20 s passed once and failed once beside other load. The full size was not run again after bugs 8040 and 8041.

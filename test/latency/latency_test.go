@@ -90,8 +90,10 @@ func TestLaunchOnBusyCoresKeepsItsLatency(t *testing.T) {
 	requireLatencyPromise(t, 5740, "busy-cores", "--duration=20s", "--seed=5743")
 }
 
+// A scale of 0.25 would round 3.5 cores up to 4.
 func TestUploadsBesideALaunchAreStoredAndKeepItsLatency(t *testing.T) {
-	for _, check := range requireLatencyPromise(t, 8042, "uploads", "--duration=20s", "--seed=8042", "--set=read_back=false") {
+	for _, check := range requireLatencyPromise(t, 8042,
+		"uploads", "--scale=0.3", "--duration=20s", "--seed=4", "--set=corpus.size_mb=2000", "--set=read_back=false") {
 		switch check.Metric {
 		case "uploaded_percent":
 			assert.GreaterOrEqual(t, check.Value, 50.0, "uploaded_percent %s", check.Window)
