@@ -92,8 +92,9 @@ func (s *service) handleListRevocations(_ context.Context, call *rpc.Call, reque
 		}
 		// The index may have been dropped while the list was loaded from it.
 		if page, isLoaded := s.getRevocations(partition, cursor); isLoaded && s.reconciler.IsFresh(partition) {
-			// The index may have dropped the tombstones of earlier epochs before that.
-			page.MinEpoch = max(page.MinEpoch, s.config.Agent.GetCommittee().GetFloorEpoch())
+			// The index may have dropped or lost the records of earlier epochs before that.
+			latest := s.config.Agent.GetCommittee()
+			page.MinEpoch = max(page.MinEpoch, latest.GetFloorEpoch(), latest.LossEpoch)
 			reply.Pages[partition], revocationCount = page, revocationCount+len(page.Revocations)
 		}
 	}

@@ -128,7 +128,7 @@ var mutations = map[string][]patch{
 	"floor-precondition":  {{"internal/node/precondition.go", " && !s.config.Agent.GetCommittee().IsOld(precondition)", ""}},
 	"floor-import":        {{"internal/cluster/importer/old_records.go", "markers[path].Era < latestEra.GetFloorEra()", "false"}, {"internal/node/import.go", "request.MarkerEra < current.Era.GetFloorEra()", "false"}},
 	"floor-request":       {{"internal/gateway/upload/caller.go", "era.KeepsTombstonesSince(*t.Era)", "true"}},
-	"floor-lease":         {{"internal/node/revocations.go", "s.config.Agent.GetCommittee().GetFloorEpoch()", "0"}},
+	"floor-lease":         {{"internal/node/revocations.go", "latest.GetFloorEpoch()", "0"}},
 	"floor-first-lease":   {{"internal/gateway/upload/plan.go", " && p.ttl != nil && *p.ttl == blob.NoTTL", ""}},
 	// The rule of a 404.
 	"absence-digest": {

@@ -4,6 +4,9 @@
 // early has no first rank, and begins in that epoch or a later one. Nodes list the blobs of such records (List),
 // and a gateway merges the lists of f+1 fresh shards (Table). One of those is honest, so a lease that the table does not
 // revoke was valid wire.FreshnessWindow before the poll.
+//
+// A write after a loss may not find the leased record, and then has a first rank. So no page or table covers an epoch before
+// the committee's LossEpoch.
 package lease
 
 import (
