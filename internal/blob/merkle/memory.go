@@ -11,7 +11,9 @@ import (
 type MemoryIndex struct {
 	// Records is in order of position. Callers must not modify it.
 	Records []blob.Record
-	trie    Trie
+	// Losses order two records before their ranks.
+	Losses blob.Losses
+	trie   Trie
 }
 
 func (m *MemoryIndex) findPosition(position blob.Position) (index int, isFound bool) {
@@ -36,13 +38,23 @@ func (m *MemoryIndex) GetRecord(position blob.Position) *blob.Record {
 	return nil
 }
 
-// MergeRecord keeps record, unless its position has one that it does not supersede.
+// IsNewRecord reports whether MergeRecord would keep record.
+func (m *MemoryIndex) IsNewRecord(record *blob.Record) bool {
+	known := m.GetRecord(record.GetPosition())
+	return known == nil || m.replacesRecord(record, known)
+}
+
+func (m *MemoryIndex) replacesRecord(record, known *blob.Record) bool {
+	return m.Losses.Invalidates(record, known) || record.Supersedes(*known) && !m.Losses.Invalidates(known, record)
+}
+
+// MergeRecord keeps record, unless its position has one that it does not replace.
 func (m *MemoryIndex) MergeRecord(record blob.Record) {
 	position := record.GetPosition()
 	switch index, isFound := m.findPosition(position); {
 	case !isFound:
 		m.Records = slices.Insert(m.Records, index, record)
-	case record.Supersedes(m.Records[index]):
+	case m.replacesRecord(&record, &m.Records[index]):
 		m.Records[index] = record
 	default:
 		return

@@ -76,7 +76,7 @@ func visitPartitions(
 		if err := <-open[0].result; err != nil {
 			return open[0].partition, err
 		}
-		if err := visitCurrentRecords(open[0].index.Records, visit); err != nil {
+		if err := visitCurrentRecords(current.Losses, open[0].index.Records, visit); err != nil {
 			return open[0].partition, err
 		}
 	}
@@ -94,11 +94,16 @@ func findBlobDeletions(records []blob.Record) map[blob.ID]*blob.Record {
 	return deletions
 }
 
+// isDeletedBy reports whether deletion, a tombstone of all references or nil, replaces record.
+func isDeletedBy(losses blob.Losses, deletion, record *blob.Record) bool {
+	return deletion != nil && (losses.Invalidates(deletion, record) || deletion.Obsoletes(*record) && !losses.Invalidates(record, deletion))
+}
+
 // visitCurrentRecords skips those of the sorted records that a tombstone of all references has replaced.
-func visitCurrentRecords(records []blob.Record, visit func(blob.Record) error) error {
+func visitCurrentRecords(losses blob.Losses, records []blob.Record, visit func(blob.Record) error) error {
 	deletions := findBlobDeletions(records)
 	for _, record := range records {
-		if deletion := deletions[record.ID]; deletion != nil && deletion.Obsoletes(record) {
+		if isDeletedBy(losses, deletions[record.ID], &record) {
 			continue
 		}
 		if err := visit(record); err != nil {
@@ -231,12 +236,13 @@ func (m *mergedIndex) callNode(ctx context.Context, member committee.Member, met
 func (m *mergedIndex) mergeRecords(records []blob.Record) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.index.Losses = m.committee.Losses
 	var newer []blob.Record
 	for _, record := range records {
 		if m.committee.Params.GetPartition(record.ID) != m.partition {
 			return fmt.Errorf("blob %s is not in partition %d", record.ID, m.partition)
 		}
-		if known := m.index.GetRecord(record.GetPosition()); known == nil || record.Supersedes(*known) {
+		if m.index.IsNewRecord(&record) {
 			newer = append(newer, record)
 		}
 	}

@@ -78,8 +78,7 @@ func (m *mergedIndex) visitReferences(ctx context.Context, visit func(record blo
 	deletions := findBlobDeletions(m.index.Records)
 	for _, record := range m.index.Records {
 		if !record.IsTombstone() {
-			deletion := deletions[record.ID]
-			visit(record, deletion != nil && deletion.Obsoletes(record))
+			visit(record, isDeletedBy(m.committee.Losses, deletions[record.ID], &record))
 		} else if older, isHeld := replaced[record.GetPosition()]; isHeld {
 			visit(older, true)
 		}

@@ -175,7 +175,7 @@ func (s *RiskSurvey) mergeIndexes(ctx context.Context, partition int, listers ma
 // evaluateRecords returns, for each blob in the sorted records, whether it is live.
 func (s *RiskSurvey) evaluateRecords(records []blob.Record) map[blob.ID]bool {
 	isLive, now := map[blob.ID]bool{}, s.getTime()
-	_ = visitCurrentRecords(records, func(record blob.Record) error {
+	_ = visitCurrentRecords(s.Committee.Losses, records, func(record blob.Record) error {
 		if !record.IsReservation {
 			isLive[record.ID] = isLive[record.ID] || record.IsLive(now)
 		}
