@@ -20,7 +20,7 @@ A model tested the fixes of bugs 7112, 7790, 7356, 7631, 7526, 7751 and 7921 on 
   | With the fix | 4,096 | 3,000 | 147 s |
 
 - **A node of d74b435e keeps a lost record that is ahead of its era.** With one other node paused, private and deleted blobs then got 503 instead of 404, in 4 of 4 runs.
-  In one run, a private blob was served without a token after a second old disk had returned. That did not repeat, and why it lasted is unknown.
+  In one run, a private blob was served without a token after a second old disk had returned. That is [bug 8130](../bugs/bug-8130-lease-outlives-a-loss.md), since fixed, and the 503s are [bug 8131](../bugs/bug-8131-older-node-keeps-lost-record.md).
 
 ## What held
 
@@ -37,5 +37,5 @@ A model tested the fixes of bugs 7112, 7790, 7356, 7631, 7526, 7751 and 7921 on 
 
 ## Leads
 
-- `cluster/inventory` merges listings by rank alone.
-- A lease from before a loss may outlive a later write, which finds no record to revoke.
+- `cluster/inventory` merges listings by rank alone: [bug 8132](../bugs/bug-8132-listing-prefers-lost-record.md), since fixed.
+- A lease from before a loss may outlive a later write, which finds no record to revoke: bug 8130.
