@@ -41,13 +41,17 @@ func (s *service) handleListRecords(_ context.Context, call *rpc.Call, request *
 }
 
 func (s *service) handleCheckRecords(_ context.Context, call *rpc.Call, request *wire.CheckRequest) error {
-	if err := errors.Join(
-		checkIndex("partition", request.Partition, s.params.PartitionCount),
-		checkIndex("record count", len(request.Records), wire.MaxPageRecords+1),
-	); err != nil {
-		return err
+	recordCount := 0
+	for _, check := range append([]wire.CheckRequest{*request}, request.BatchedRequests...) {
+		recordCount += max(len(check.Records), 1)
+		if err := errors.Join(
+			checkIndex("partition", check.Partition, s.params.PartitionCount),
+			checkIndex("record count", recordCount, wire.MaxPageRecords+1),
+		); err != nil {
+			return err
+		}
 	}
-	reply, err := s.reconciler.Syncer.CheckRecords(*request)
+	reply, err := s.reconciler.Syncer.CheckRecordBatch(*request)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ type CheckRequest struct {
 	WithReplaced bool `cbor:"4,keyasint,omitempty"`
 	// NeedsAcknowledgement asks that a record which a synced index does not lack is durable, and was held in the reply's epoch.
 	NeedsAcknowledgement bool `cbor:"5,keyasint,omitempty"`
+	// BatchedRequests is further checks, of any partitions. MaxPageRecords bounds the records of the whole call.
+	BatchedRequests []CheckRequest `cbor:"6,keyasint,omitempty"`
 	// AreOld means that Records are below the floor, and asks for CheckReply.HasKey instead of IsLacking.
 	AreOld bool `cbor:"110,keyasint,omitempty"`
 }
@@ -36,6 +38,8 @@ type CheckReply struct {
 	// LackingShards limits IsLacking, by index of the record, to some shards. An earlier owner of any other may have
 	// acknowledged that record.
 	LackingShards map[int]committee.ShardSet `cbor:"6,keyasint,omitempty"`
+	// BatchedReplies answers CheckRequest.BatchedRequests by index. A node of d74b435e omits it.
+	BatchedReplies []CheckReply `cbor:"7,keyasint,omitempty"`
 	// HasKey is true for each record if the index has one with its key that is not obsolete. OtherRecords has, by index,
 	// those that differ from the request's.
 	HasKey       []bool              `cbor:"110,keyasint,omitempty"`

@@ -13,8 +13,8 @@
   A removal below the floor may have been dropped, so an owner counts for it if it has no record that it replaces.
 - **Tests.** `TestFailedDeletionOnAFormerOwnerLeavesNoLostBlob`, `TestFailedDeletionOnANewOwnerReleasesNoPair`, `TestPairIsErasedOnlyAfterItsPresentRecordsAreConfirmed`.
   The kept pairs also kept the tombstones of `TestFloorLateTombstoneIsFinalAfterA404`, which then missed the mutation `floor-drop`. The simulated liar now confirms erasures, so it detects that again.
-- **Cost.** Each node asks the owners of a partition once per batch of deleted blobs, with up to 1,024 records per call. It sends at most about 200 such calls a second, so under steady deletions in all partitions,
-  content stays up to 5 ms longer per partition and peer: 8 s with 64 partitions and 25 nodes. That is computed, not measured. After a single deletion it stays about 250 ms longer.
+- **Cost.** Each node asks the owners of a partition once per batch of deleted blobs, with up to 1,024 records per call. Its limit of 200 such calls a second caused
+  [bug 8120](bug-8120-erasures-wait-for-each-partition.md). After a single deletion, content stays about 250 ms longer.
   If a node that acknowledged a deletion is down, and another has not merged the tombstone, the content stays until the next index sync. Processes of d74b435e answer the call, without its fsync.
 
 | Rejected by reasoning | Why |

@@ -7,17 +7,9 @@ A model tested the fixes of bugs 7112, 7790, 7356, 7631, 7526, 7751 and 7921 on 
 - [Bug 8000](../bugs/bug-8000-import-prefers-earlier-write.md): an import of disks from both sides of a loss restored the earlier write.
 - [Bug 8001](../bugs/bug-8001-index-file-removed-while-written.md): the removal of an index file that was being written destroyed the index.
 - [Bug 8002](../bugs/bug-8002-gateway-remembers-lost-tombstone.md): a gateway refused a blob that was saved after a loss.
+- [Bug 8120](../bugs/bug-8120-erasures-wait-for-each-partition.md): the fix of bug 7790 delayed erasures by minutes. With 1,024 partitions, they took 46 s, against 2 s at d74b435e.
 
 ## Found, and not fixed
-
-- **The fix of bug 7790 delays erasures by minutes.** A node confirms one partition after another, with 5 ms per peer between them. The table has the time from the last 204 to the last
-  collected pair, on 16 nodes, in one run each. For 64 nodes and 4,096 partitions, a pass is computed to take 22 minutes. One call per peer for all partitions would remove the cause.
-
-  | Nodes | Partitions | Deletions | Time |
-  |---|---|---|---|
-  | d74b435e | 1,024 | 1,500 | 2 s |
-  | With the fix | 1,024 | 1,500 | 46 s |
-  | With the fix | 4,096 | 3,000 | 147 s |
 
 - **A node of d74b435e keeps a lost record that is ahead of its era.** With one other node paused, private and deleted blobs then got 503 instead of 404, in 4 of 4 runs.
   In one run, a private blob was served without a token after a second old disk had returned. That is [bug 8130](../bugs/bug-8130-lease-outlives-a-loss.md), since fixed, and the 503s are [bug 8131](../bugs/bug-8131-older-node-keeps-lost-record.md).

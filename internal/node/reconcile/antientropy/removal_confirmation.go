@@ -58,8 +58,8 @@ func (s *Syncer) findRemovalHolders(ctx context.Context, c *committee.Committee,
 		WithReplaced: slices.ContainsFunc(removals, func(record blob.Record) bool { return c.IsOld(&record) }),
 	}
 	askHolders(ctx, s, owners, func(ctx context.Context, node committee.NodeID) (wire.CheckReply, bool) {
-		reply, err := s.requestRecordCheck(ctx, c, node, request)
-		return reply, err == nil && reply.Epoch == c.Epoch && reply.IsSynced && len(reply.IsLacking) == len(removals)
+		reply, isAnswered := s.removalChecks.requestCheck(ctx, node, request)
+		return reply, isAnswered && reply.Epoch == c.Epoch && reply.IsSynced && len(reply.IsLacking) == len(removals)
 	}, func(peer *roundPeer, reply wire.CheckReply) bool {
 		accepted, replaced := peer.owned, map[blob.ID][]blob.Record{}
 		if !reply.IsAccepted {

@@ -56,6 +56,7 @@ type Syncer struct {
 	oldRecordOffers   chan oldRecordOffer
 	verificationSlots *semaphore.Weighted
 	verifier          committee.RecordVerifier
+	removalChecks     *checkBatcher
 
 	// mutex guards the fields below. It is never held during I/O, and is acquired after a partition's lock.
 	mutex      sync.Mutex
@@ -78,12 +79,14 @@ type partitionState struct {
 
 // New returns a Syncer that calls no peer until Run.
 func New(config Config) *Syncer {
-	return &Syncer{
+	s := &Syncer{
 		Config: config, wakeSignal: make(chan struct{}, 1), pulls: newPullTable(),
 		refutationLog: rate.Sometimes{Interval: time.Second}, replacements: make(chan blob.Record, maxQueuedReplacementCount),
 		oldRecordOffers: make(chan oldRecordOffer, maxQueuedOfferCount), verificationSlots: semaphore.NewWeighted(maxVerificationCount),
 		partitions: make([]partitionState, config.Params.PartitionCount), isPolling: map[committee.NodeID]bool{},
 	}
+	s.removalChecks = newCheckBatcher(s.sendRemovalChecks)
+	return s
 }
 
 // Wake makes Run examine its rounds.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/node/store"
@@ -19,9 +21,11 @@ import (
 const (
 	// maxQueuedErasureCount bounds the blobs of one partition that wait for RunErasures. The others are postponed.
 	maxQueuedErasureCount = 4 * wire.MaxPageRecords
-	// confirmationPause, per peer of a partition, follows the start of its confirmation. Under a steady load of
-	// deletions, it limits the rate of a node's calls, and each serves more blobs.
-	confirmationPause = 5 * time.Millisecond
+	// maxConfirmationWeight bounds the memory of the concurrent confirmations, and the records that wait for one peer. The weight of
+	// each is the number of its blobs or of its peers, whichever is greater.
+	maxConfirmationWeight = 4 * maxQueuedErasureCount
+	// erasureScanInterval separates two scans of the partitions' queues.
+	erasureScanInterval = 50 * time.Millisecond
 )
 
 // ErasureConfirmer returns the digests of those entries of partition whose removals a quorum has.
@@ -58,10 +62,12 @@ func (c *Collector) queueErasure(id blob.ID) {
 	}
 }
 
-// RunErasures lets Run erase the queued pairs that confirmErasures returns, until ctx ends. Partitions do not wait for each other's peers.
+// RunErasures lets Run erase the queued pairs that confirmErasures returns, until ctx ends. It confirms many partitions
+// concurrently, so that one call to a peer can serve them all.
 func (c *Collector) RunErasures(ctx context.Context, confirmErasures ErasureConfirmer) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	capacity := semaphore.NewWeighted(maxConfirmationWeight)
 	for {
 		select {
 		case <-ctx.Done():
@@ -70,11 +76,17 @@ func (c *Collector) RunErasures(ctx context.Context, confirmErasures ErasureConf
 		}
 		for partition := range c.schedules {
 			if ids := c.takeQueuedErasures(partition); len(ids) > 0 {
-				group.Go(func() { c.confirmQueuedErasures(ctx, partition, ids, confirmErasures) })
-				peerCount := min(len(c.GetRoles().View.Committee.Members), c.Params.ShardCount)
-				wait.Sleep(ctx, time.Duration(peerCount)*confirmationPause)
+				weight := int64(max(len(ids), min(len(c.GetRoles().View.Committee.Members), c.Params.ShardCount)))
+				if capacity.Acquire(ctx, weight) != nil {
+					return
+				}
+				group.Go(func() {
+					defer capacity.Release(weight)
+					c.confirmQueuedErasures(ctx, partition, ids, confirmErasures)
+				})
 			}
 		}
+		wait.Sleep(ctx, erasureScanInterval)
 	}
 }
 
@@ -83,11 +95,11 @@ func (c *Collector) takeQueuedErasures(partition int) []blob.ID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	erasures := &c.schedules[partition].erasures
-	if erasures.isConfirming || len(erasures.confirmedDigests) > 0 {
+	if len(erasures.queuedIDs) == 0 || erasures.isConfirming || len(erasures.confirmedDigests) > 0 {
 		return nil
 	}
 	ids := slices.SortedFunc(maps.Keys(erasures.queuedIDs), blob.CompareIDs)
-	*erasures = erasureState{isConfirming: len(ids) > 0}
+	*erasures = erasureState{isConfirming: true}
 	return ids
 }
 
