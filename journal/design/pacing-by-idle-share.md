@@ -63,6 +63,35 @@ At full size on 32 cores, with changes 1 to 7 but without `idleCost`. No read of
 | `busy-cores`, the launch's 20 s, 7870; 6% of steal time | 50; the control run is void | | 65% of the idle links |
 | The same without change 7 and without steal time | 45 | | 62% |
 
+### Alternating with 8a09fbe5
+
+A tester ran 6c185480's pacer and 8a09fbe5 alternately, on 5 cores of a loaded machine. The builds differ in more than the pacer. Runs are in order, and no read failed.
+
+`handover-cores --scale 0.5 --duration 20s`, seed 8061, on 4 cores, with 1.25 GB and a fixed 1,150 reads/s. The handover is 424 MB.
+
+| Build | Control's cores, % | Steal, % | p99 and control, ms | Ratio | Restored MB |
+|---|---|---|---|---|---|
+| New | 73 | 0.3 | 72, 521 (disturbed) | | 208 |
+| 8a09fbe5 | 68 | 2.0 | 60, 48 | 1.26 | 8 |
+| New | 69 | 0.8 | 115, 63 | 1.82 | 191 |
+| 8a09fbe5 | 64, so void | 2.7 | 59, 33 | 1.80 | 6 |
+| New | 64, so void | 0.6 | 58, 36 | 1.64 | All, in 11 s |
+| 8a09fbe5 | 64, so void | 1.8 | 51, 38 | 1.33 | 5 |
+| New | 72 | 3.6 | 189, 375 (disturbed) | | 286 |
+| New, with a deadline of 6 s | 67 | 11.5 | 320, 44 | **7.24** | All, in 17 s |
+| 8e48343f, 3 cores, 909 reads/s, 25 s | 78 | 3.4 | 142, 76 | 1.87 | 21 |
+
+`busy-cores --scale 0.25 --duration 28s`, with 0.6 GB. The ratios are those of the first 20 s, for background and cold reads.
+
+| Seed | New: ratios; steal, %; restored MB | 8a09fbe5: the same |
+|---|---|---|
+| 8064 | 2.52, 2.09; 2.2; 204 | 3.87, 3.68; 9.2; 28 |
+| 8065 | **3.24, 3.43**; 1.9; 331 | 1.87, 2.19; 0.1; 247 |
+| 8066 | **3.40, 3.47**; 5.6; 238 | 15.1, 12.4; 22, so void; 12 |
+
+So `handover-cores` moves at least 20 times as much within the promise, but still about 1 MB/s in one run at 78%. **`busy-cores` misses the promise in two of three runs** ([bug 5740](../../README.md#known-issues)).
+In the only pair with little steal time, the new build is worse, and uses 62% of the cores against 50%. That may be a regression, which needs a quiet machine to confirm.
+
 ## What stands in the way
 
 - **`launch` misses its ratio of 2.** The slow source's lean pairs are 14% of its bytes, and take 1.4 times the line-rate time if it serves no read. Decoding them would move three times the receiver's share.
@@ -72,5 +101,6 @@ At full size on 32 cores, with changes 1 to 7 but without `idleCost`. No read of
 
 ## Costs
 
-A rebuild that cannot meet the deadline, as a lean zone's at Vanterra, no longer yields cores in the epoch's first half either. Links and disks still put reads first. That was not measured.
+A rebuild that cannot meet the deadline, as a lean zone's at Vanterra, no longer yields cores in the epoch's first half either. Links and disks still put reads first. With a deadline of 6 s, the ratio above was 7.24.
+The last quarter of every epoch is unpaced on a node that lacks any pair of its slots, also for its copies of announced slots.
 A moved slot gets its whole copies only after the receiver's other slots, so its small blobs are read from slivers for longer.
