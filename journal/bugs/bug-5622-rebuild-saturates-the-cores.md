@@ -13,3 +13,4 @@
 **At `0416ac3d`,** `rebuild --scale 0.25` had a ratio of 2.09 on one seed. Two more were void, at 20% steal time. See [the fourth benchmarks](../benchmarks/fourth-benchmarks.md).
 
 **With [pacing by idle cores](../design/pacing-by-idle-share.md),** one run at full size in `lean` had ratios of 1.83 and 1.93. Cores that other programs share were not measured.
+Work that cannot meet its deadline no longer yields the cores: a handover with a deadline of 6 s had a ratio of 7.24, in [one run](../reviews/pacing.md) with 11.5% of steal time.
