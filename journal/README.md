@@ -172,5 +172,6 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
 - [The upgrade from d74b435e under load (model-tested)](reviews/upgrade-under-load.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
+- [Refused uploads, the shared index sync and single grants (model-tested)](reviews/upload-refusals.md)
 - [Review of write intents (model-tested)](reviews/write-intents.md)
 - [The upload pacer](reviews/upload-pacer.md)
