@@ -4,6 +4,7 @@ package knownbug
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -22,6 +23,7 @@ const SkipVariable = "GIMBAL_TEST_SKIP_KNOWN_BUGS"
 const (
 	processTimeout = 4 * time.Minute
 	outputTimeout  = time.Second
+	exitTimeout    = time.Minute
 	// maxRunCount is the number of consecutive passes that show a bug to be fixed. A test that reproduces its bug in
 	// half of its runs thus fails the suite once in a million.
 	maxRunCount = 20
@@ -67,12 +69,23 @@ func skipUnlessChildPasses(t *testing.T, bugNumber int) []byte {
 	command.Env = append(os.Environ(), strictVariable+"=1", "TMPDIR="+t.TempDir())
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.WaitDelay = outputTimeout
+	// Every descendant inherits exitWriter, so exitReader ends when the last one has exited.
+	exitReader, exitWriter, err := os.Pipe()
+	if err != nil {
+		t.Fatalf("cannot start the test of bug %d: %v", bugNumber, err)
+	}
+	defer exitReader.Close()
+	command.ExtraFiles = []*os.File{exitWriter}
 	output, err := command.CombinedOutput()
+	exitWriter.Close()
 	if command.Process == nil {
 		t.Fatalf("cannot start the test of bug %d: %v", bugNumber, err)
 	}
 	// A panic or timeout skips the child's cleanup, which leaves its own child processes running.
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+	// Those in other process groups stop later, and their writes would fail the removal of t.TempDir.
+	_ = exitReader.SetReadDeadline(time.Now().Add(exitTimeout))
+	_, _ = io.Copy(io.Discard, exitReader)
 	if err != nil {
 		t.Skipf("expected failure of bug %d (%v):\n%s", bugNumber, err, output)
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,11 @@ func TestMarkedSubject(t *testing.T) {
 	switch {
 	case behavior == "panic":
 		panic("bug")
+	case behavior == "panic with a descendant":
+		descendant := exec.Command("sh", "-c", `sleep 0.5; printf . >>"$0"`, logPath)
+		descendant.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		require.NoError(t, descendant.Start())
+		panic("bug")
 	case behavior == "skip":
 		t.Skip("a tool is missing")
 	case behavior == "intermittent failure" && len(earlierRuns) == 2:
@@ -44,11 +50,13 @@ func TestMarkedTestFailsOnlyIfItPassesEveryRun(t *testing.T) {
 		message   string
 		isFailure bool
 	}{
-		"panic":                {1, "expected failure of bug 1", false},
-		"intermittent failure": {3, "expected failure of bug 1", false},
-		"skip":                 {1, "a tool is missing", false},
-		"allowed pass":         {1, "did not occur in this run", false},
-		"pass":                 {maxRunCount, "remove ExpectFailure", true},
+		"panic": {1, "expected failure of bug 1", false},
+		// The descendant appends the second byte.
+		"panic with a descendant": {2, "expected failure of bug 1", false},
+		"intermittent failure":    {3, "expected failure of bug 1", false},
+		"skip":                    {1, "a tool is missing", false},
+		"allowed pass":            {1, "did not occur in this run", false},
+		"pass":                    {maxRunCount, "remove ExpectFailure", true},
 	} {
 		t.Run(behavior, func(t *testing.T) {
 			logPath := filepath.Join(t.TempDir(), "runs")
