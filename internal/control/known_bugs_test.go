@@ -203,17 +203,3 @@ func TestConversionDuringADrainCountsTheAwaitedSlots(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalid)
 	})
 }
-
-func TestPrewarmOfALeaderWhoseClockIsBehindSelectsItsChunks(t *testing.T) {
-	knownbug.ExpectFailure(t, 7733)
-	setClock := func(config *Config) { config.Now = func() time.Time { return time.Now().Add(-2 * time.Hour) } }
-	runClusterTest(t, 4, 0, setClock, func(t *testing.T, c *testCluster) {
-		c.gateway.agent.SetPrewarmStatus(membership.PrewarmStatus{Capacity: 1 << 30})
-		time.Sleep(time.Minute)
-		requireCall(c, (*Controller).Prewarm, PrewarmRequest{Blobs: map[blob.ID]membership.Prewarm{{1}: {Size: 1000}}, Duration: time.Hour})
-		time.Sleep(10 * time.Second)
-		prewarms, _ := c.gateway.agent.GetPrewarms()
-		require.Len(t, prewarms, 1)
-		require.NotEmpty(t, membership.ListPrewarmChunks(prewarms, testParams, time.Now()), "the chunks that the gateway loads")
-	})
-}

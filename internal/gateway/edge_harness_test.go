@@ -36,9 +36,10 @@ type edgeGroup struct {
 	gateways []*harness
 	edge     *harness
 	// endpoint has the edge's identity.
-	endpoint *rpc.Endpoint
-	edgeDisk vfs.FS
-	stopEdge func()
+	endpoint  *rpc.Endpoint
+	edgeAgent *membership.Agent
+	edgeDisk  vfs.FS
+	stopEdge  func()
 	// edgeConfig and gatewayConfig have the caches of the processes that start next.
 	edgeConfig, gatewayConfig Config
 
@@ -144,7 +145,7 @@ func (g *edgeGroup) startEdge() {
 		Endpoint: endpoint, Agent: agent, Controller: g, FS: g.edgeDisk, DirectoryPath: "membership/gateways", Registerer: registry,
 	})
 	config.Upstream, config.Authorizer, config.GetCommittee, config.Registerer = upstream, agent, agent.GetCommittee, registry
-	config.Issuers = agent
+	config.Issuers, g.edgeAgent = agent, agent
 	handler := New(config)
 	g.edge, g.endpoint = &harness{fakeCluster: g.fakeCluster, t: g.t, gateway: handler, registry: registry}, endpoint
 	ctx, cancel := context.WithCancel(context.Background())

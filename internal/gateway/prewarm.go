@@ -58,7 +58,7 @@ func (p *Prewarmer) Run(ctx context.Context) {
 		policyChanged := p.agent.GetPolicyChangeSignal()
 		if current := p.agent.GetCommittee(); current != nil && p.agent.HasPolicy() && p.updateGatewayIDs() {
 			prewarms, version := p.agent.GetPrewarms()
-			chunks := p.selectChunks(membership.ListPrewarmChunks(prewarms, current.Params, time.Now()))
+			chunks := p.selectChunks(membership.ListPrewarmChunks(prewarms, current.Params, p.agent.GetPrewarmTime()))
 			p.pinChunks(chunks, current.Params)
 			if err := p.loadChunks(ctx, chunks, current.Params); err != nil {
 				p.status.Error = fmt.Sprintf("%.200s", err)
@@ -151,5 +151,5 @@ func (p *Prewarmer) loadChunks(ctx context.Context, chunks []membership.PrewarmC
 func (g *Gateway) isPrewarmAudience(id blob.ID, audience string) bool {
 	prewarms, _ := g.config.Agent.GetPrewarms()
 	prewarm := prewarms[id]
-	return prewarm.Audience == audience && prewarm.EndUnixMilli > time.Now().UnixMilli()
+	return prewarm.Audience == audience && prewarm.EndUnixMilli > g.config.Agent.GetPrewarmTime().UnixMilli()
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,4 +48,33 @@ func TestIdentityOfAnEdgeGetsAPrivateBlobOnlyWhileItIsPrewarmed(t *testing.T) {
 		})
 		require.False(t, isServed(prewarmed.id, testToken), "after a block")
 	})
+}
+
+func TestPrewarmLastsByTheLeadersClock(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		runEdgeGroup(t, 1, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+			const duration = 5 * time.Second
+			b, leaderTime := g.addVerifiableBlob(1000), time.Now().Add(clockOffset)
+			g.editState(func() { g.privateOwners[b.id] = testToken })
+			g.gateways[0].gateway.config.Agent.RecordControllerClock(leaderTime.UnixMilli())
+			g.changePolicy(func(policy *membership.Policy) {
+				policy.Prewarms = map[blob.ID]membership.Prewarm{
+					b.id: {Size: 1000, Audience: testToken, EndUnixMilli: leaderTime.Add(duration).UnixMilli()},
+				}
+			})
+			prewarmer := g.edge.gateway.NewPrewarmer(g.edgeAgent)
+			ctx, cancel := context.WithCancel(t.Context())
+			var group sync.WaitGroup
+			group.Go(func() { prewarmer.Run(ctx) })
+			defer group.Wait()
+			defer cancel()
+
+			time.Sleep(duration / 2)
+			state, _ := prewarmer.loaded.Load(chunkKey{id: b.id})
+			require.Equal(t, uint64(0), state, "the chunk is cached, with a clock offset of %s", clockOffset)
+			time.Sleep(duration)
+			_, isLoaded := prewarmer.loaded.Load(chunkKey{id: b.id})
+			require.False(t, isLoaded, "after the end, with a clock offset of %s", clockOffset)
+		})
+	}
 }

@@ -5,7 +5,8 @@ import "time"
 // controllerClock is a HeartbeatReply.Clock, and its arrival by the monotonic clock.
 type controllerClock struct{ controllerTime, arrivalTime time.Time }
 
-func (a *Agent) recordControllerClock(clock int64) {
+// RecordControllerClock takes the leader's wall clock in Unix milliseconds, and ignores 0.
+func (a *Agent) RecordControllerClock(clock int64) {
 	if clock != 0 {
 		a.controllerClock.Store(&controllerClock{time.UnixMilli(clock), time.Now()})
 	}
@@ -18,4 +19,13 @@ func (a *Agent) GetControllerTime() time.Time {
 		return clock.controllerTime.Add(time.Since(clock.arrivalTime))
 	}
 	return a.GetCommittee().StartTime
+}
+
+// GetPrewarmTime returns the time to compare with Prewarm.EndUnixMilli, which the leader's clock has set. Until that clock is
+// known it is the local one, since the start of the epoch would revive ended prewarms.
+func (a *Agent) GetPrewarmTime() time.Time {
+	if a.controllerClock.Load() == nil {
+		return time.Now()
+	}
+	return a.GetControllerTime()
 }

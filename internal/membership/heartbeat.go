@@ -123,7 +123,7 @@ func (s *heartbeatSender) pollUpdates(ctx context.Context) {
 			s.agent.isRevoked.Store(true)
 		}
 		if err == nil {
-			s.agent.recordControllerClock(reply.Clock)
+			s.agent.RecordControllerClock(reply.Clock)
 			err = s.agent.ApplyReply(reply)
 		}
 		if err == nil {

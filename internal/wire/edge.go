@@ -57,6 +57,8 @@ type EdgeSyncReply struct {
 	// LatestUnixMilli and EarliestUnixMilli are the gateway's ExpiryClock.GetTimeBounds.
 	LatestUnixMilli   int64 `cbor:"4,keyasint"`
 	EarliestUnixMilli int64 `cbor:"5,keyasint"`
+	// ControllerUnixMilli is the gateway's membership.Agent.GetPrewarmTime.
+	ControllerUnixMilli int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // EdgeReadRequest asks a gateway whether a blob is live, and for up to StripeCount decoded stripes, which may be 0. The

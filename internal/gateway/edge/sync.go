@@ -150,6 +150,7 @@ func (u *Upstream) acceptSyncReply(part rpc.Part, sendTime time.Time) error {
 	agent := u.config.Agent
 	var reply wire.EdgeSyncReply
 	err := codec.Unmarshal(part.Header, &reply)
+	agent.RecordControllerClock(reply.ControllerUnixMilli) // A new policy's prewarms are compared with it at once.
 	if err == nil && reply.Policy != nil {
 		err = agent.InstallPolicy(reply.Policy)
 	}
