@@ -7,7 +7,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/cpuquota"
 )
 
-// idleSample holds cumulative times. busyTime is the CPU time of the process's cgroup, divided by its quota.
+// idleSample holds cumulative times. busyTime is the CPU time of the process's cgroup, divided by its quota, or 0 without one.
 type idleSample struct {
 	readAt                 time.Time
 	coreIdleTime, busyTime time.Duration
@@ -20,18 +20,17 @@ type idleMeter struct {
 }
 
 func (m *idleMeter) addSample(next idleSample) time.Duration {
-	quotaIdleTime := next.readAt.Sub(m.previous.readAt) - (next.busyTime - m.previous.busyTime)
-	m.idleTime += max(min(next.coreIdleTime-m.previous.coreIdleTime, quotaIdleTime), 0)
+	idleTime := next.coreIdleTime - m.previous.coreIdleTime
+	if next.busyTime > 0 {
+		idleTime = min(idleTime, next.readAt.Sub(m.previous.readAt)-(next.busyTime-m.previous.busyTime))
+	}
+	m.idleTime += max(idleTime, 0)
 	m.previous = next
 	return m.idleTime
 }
 
 // newIdleTimeReader returns an rpc.Config.ReadIdleTime.
 func newIdleTimeReader() func() time.Duration {
-	quota := cpuquota.GetOwn()
-	if quota.CoreCount == 0 {
-		return readIdleTime
-	}
 	var (
 		mutex sync.Mutex
 		meter idleMeter
@@ -39,6 +38,10 @@ func newIdleTimeReader() func() time.Duration {
 	return func() time.Duration {
 		mutex.Lock()
 		defer mutex.Unlock()
-		return meter.addSample(idleSample{time.Now(), readIdleTime(), time.Duration(float64(quota.ReadUsage()) / quota.CoreCount)})
+		sample := idleSample{readAt: time.Now(), coreIdleTime: readIdleTime()}
+		if quota := cpuquota.GetOwn(); quota.CoreCount > 0 {
+			sample.busyTime = time.Duration(float64(quota.ReadUsage()) / quota.CoreCount)
+		}
+		return meter.addSample(sample)
 	}
 }

@@ -4,11 +4,12 @@ package cpuquota
 
 import (
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/base/cgroup"
 )
 
 // Quota is the lowest limit of a cgroup and its ancestors. The zero value means no limit.
@@ -19,8 +20,32 @@ type Quota struct {
 	directory string
 }
 
-// GetOwn returns the quota that this process had at the first call.
-var GetOwn = sync.OnceValue(func() Quota { return findQuota("/proc", os.Getpid()) })
+// refreshInterval limits the reads of the quota, which can change while the process runs.
+const refreshInterval = time.Second
+
+// GetOwn returns the quota of this process.
+func GetOwn() Quota { return getOwnReader().getQuota(time.Now()) }
+
+var getOwnReader = sync.OnceValue(func() *reader {
+	return &reader{directories: cgroup.ListDirectories("/proc", os.Getpid(), "cpu")}
+})
+
+// reader caches the lowest quota of directories.
+type reader struct {
+	directories []string
+	mutex       sync.Mutex
+	quota       Quota
+	readTime    time.Time
+}
+
+func (r *reader) getQuota(now time.Time) Quota {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now.Sub(r.readTime) >= refreshInterval {
+		r.quota, r.readTime = readLowestQuota(r.directories), now
+	}
+	return r.quota
+}
 
 // LimitCoreCount returns coreCount, or the quota if that is lower.
 func (q Quota) LimitCoreCount(coreCount float64) float64 {
@@ -35,27 +60,23 @@ func (q Quota) ReadUsage() time.Duration {
 	if q.CoreCount == 0 {
 		return 0
 	}
-	if fields := readFields(q.directory, "cpu.stat"); len(fields) >= 2 && fields[0] == "usage_usec" {
+	if fields := cgroup.ReadFields(q.directory, "cpu.stat"); len(fields) >= 2 && fields[0] == "usage_usec" {
 		return time.Duration(parseCount(fields[1])) * time.Microsecond
 	}
-	return time.Duration(parseCount(strings.Join(readFields(q.directory, "cpuacct.usage"), " ")))
+	return time.Duration(parseCount(strings.Join(cgroup.ReadFields(q.directory, "cpuacct.usage"), " ")))
 }
 
-// readLowestQuota searches the cgroup at relativePath and its ancestors up to mountPoint.
-func readLowestQuota(mountPoint, relativePath string) (lowest Quota) {
-	for ; ; relativePath = filepath.Dir(relativePath) {
-		directory := filepath.Join(mountPoint, relativePath)
-		fields := readFields(directory, "cpu.max") // Version 1 of cgroups has a file for each of its two fields.
+func readLowestQuota(directories []string) (lowest Quota) {
+	for _, directory := range directories {
+		fields := cgroup.ReadFields(directory, "cpu.max") // Version 1 of cgroups has a file for each of its two fields.
 		if len(fields) == 0 {
-			fields = append(readFields(directory, "cpu.cfs_quota_us"), readFields(directory, "cpu.cfs_period_us")...)
+			fields = append(cgroup.ReadFields(directory, "cpu.cfs_quota_us"), cgroup.ReadFields(directory, "cpu.cfs_period_us")...)
 		}
 		if coreCount := parseCoreCount(fields); coreCount > 0 && lowest.LimitCoreCount(coreCount) == coreCount {
 			lowest = Quota{coreCount, directory}
 		}
-		if relativePath == "." {
-			return lowest
-		}
 	}
+	return lowest
 }
 
 // parseCoreCount returns the ratio of a quota and its period, or 0 if there is no quota.
@@ -73,9 +94,4 @@ func parseCount(text string) uint64 {
 		return 0
 	}
 	return count
-}
-
-func readFields(directory, name string) []string {
-	content, _ := os.ReadFile(filepath.Join(directory, name)) // A file exists only where its controller is enabled.
-	return strings.Fields(string(content))
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/cgroup"
 )
 
 func TestQuotaIsTheLowestOfTheCgroupAndItsAncestors(t *testing.T) {
@@ -49,10 +51,20 @@ func TestQuotaIsTheLowestOfTheCgroupAndItsAncestors(t *testing.T) {
 				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 				require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(content, "ROOT", root)), 0o644))
 			}
-			quota := findQuota(filepath.Join(root, "proc"), 7)
+			quota := readLowestQuota(cgroup.ListDirectories(filepath.Join(root, "proc"), 7, "cpu"))
 			require.Equal(t, test.expectedCoreCount, quota.CoreCount)
 			require.Equal(t, test.expectedUsage, quota.ReadUsage())
 		})
+	}
+}
+
+func TestQuotaFollowsAChange(t *testing.T) {
+	directory, now := t.TempDir(), time.Now()
+	quotaReader := reader{directories: []string{directory}}
+	for content, expectedCoreCount := range map[string]float64{"50000 100000": 0.5, "400000 100000": 4, "max 100000": 0} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "cpu.max"), []byte(content), 0o644))
+		now = now.Add(refreshInterval)
+		require.Equal(t, expectedCoreCount, quotaReader.getQuota(now).CoreCount)
 	}
 }
 
