@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/base/fairbudget"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -23,10 +24,10 @@ const (
 )
 
 // admitWrite takes one of slots for owner, or returns ErrOverloaded after admissionTimeout.
-func admitWrite(ctx context.Context, slots *fairBudget[string], owner string) error {
+func admitWrite(ctx context.Context, slots *fairbudget.Budget[string], owner string) error {
 	admissionContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	if !slots.acquire(admissionContext, owner, 1) {
+	if !slots.Acquire(admissionContext, owner, 1) {
 		return cmp.Or(ctx.Err(), ErrOverloaded)
 	}
 	return nil
@@ -39,7 +40,7 @@ func (u *Uploader) runAdmitted(
 	if err := admitWrite(ctx, &u.referenceSlots, o.Reference.Owner); err != nil {
 		return nil, err
 	}
-	defer u.referenceSlots.release(o.Reference.Owner, 1)
+	defer u.referenceSlots.Release(o.Reference.Owner, 1)
 	return run(ctx, o)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
+	"github.com/vanterra/gimbal/internal/base/fairbudget"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
 )
@@ -30,7 +31,7 @@ const (
 // nodes catch up. A node that is silent, or needs more than maxSlowdown, is left to repair instead
 // (journal/design/upload.md).
 type backlog struct {
-	budget fairBudget[committee.NodeID]
+	budget fairbudget.Budget[committee.NodeID]
 	// gate is held by the write that spends the credit. The others queue behind it, and all continue together.
 	gate chan struct{}
 
@@ -51,7 +52,7 @@ type nodeBacklog struct {
 
 func newBacklog() *backlog {
 	return &backlog{
-		budget: fairBudget[committee.NodeID]{capacity: stragglerMemory},
+		budget: fairbudget.Budget[committee.NodeID]{Capacity: stragglerMemory},
 		gate:   make(chan struct{}, 1), nodes: map[committee.NodeID]*nodeBacklog{},
 	}
 }
@@ -63,7 +64,7 @@ func (n *nodeBacklog) getRecentCount(now time.Time) float64 {
 
 // addCall charges a call of size bytes to node, and reports whether it fits.
 func (b *backlog) addCall(node committee.NodeID, size int64) bool {
-	if !b.budget.tryAcquire(node, size) {
+	if !b.budget.TryAcquire(node, size) {
 		return false
 	}
 	b.mutex.Lock()
@@ -77,7 +78,7 @@ func (b *backlog) addCall(node committee.NodeID, size int64) bool {
 }
 
 func (b *backlog) removeCall(node committee.NodeID, size int64, isStored bool) {
-	b.budget.release(node, size)
+	b.budget.Release(node, size)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	state, now := b.nodes[node], time.Now()

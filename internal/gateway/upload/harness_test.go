@@ -95,7 +95,7 @@ func runWithParams(t *testing.T, params blob.Params, nodeCount int, test func(t 
 		time.Sleep(maxBackgroundTime + time.Second)
 		require.True(t, h.uploader.encodingBudget.TryAcquire(spool.EncodingMemory))
 		require.Zero(t, testutil.ToFloat64(h.uploader.metrics.backgroundWrites))
-		require.True(t, h.uploader.backlog.budget.tryAcquire("", stragglerMemory))
+		require.True(t, h.uploader.backlog.budget.TryAcquire("", stragglerMemory))
 		names, err := h.fs.List("/spool")
 		require.NoError(t, err)
 		require.Empty(t, names)

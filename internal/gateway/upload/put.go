@@ -41,7 +41,7 @@ func (u *Uploader) Put(ctx context.Context, request PutRequest) (*committee.Cert
 	if err := admitWrite(ctx, &u.uploadSlots, request.Reference.Owner); err != nil {
 		return nil, err
 	}
-	defer u.uploadSlots.release(request.Reference.Owner, 1)
+	defer u.uploadSlots.Release(request.Reference.Owner, 1)
 
 	content, err := u.spooler.ReadBody(ctx, params, request.Reference.Owner, request.Body, request.ExpectedSize)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vanterra/gimbal/internal/base/fairbudget"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/gateway/upload/spool"
@@ -79,9 +80,9 @@ type Uploader struct {
 	config  Config
 	metrics *metrics
 
-	uploadSlots fairBudget[string] // by owner
+	uploadSlots fairbudget.Budget[string] // by owner
 	// referenceSlots is for the writes without content, so that slow uploads delay no deletion.
-	referenceSlots fairBudget[string]
+	referenceSlots fairbudget.Budget[string]
 	spooler        *spool.Spooler
 	encodingBudget *semaphore.Weighted
 	backlog        *backlog
@@ -120,8 +121,8 @@ func New(config Config) (*Uploader, error) {
 	u := &Uploader{
 		config:          config,
 		metrics:         metrics,
-		uploadSlots:     fairBudget[string]{capacity: maxUploadCount},
-		referenceSlots:  fairBudget[string]{capacity: maxUploadCount},
+		uploadSlots:     fairbudget.Budget[string]{Capacity: maxUploadCount},
+		referenceSlots:  fairbudget.Budget[string]{Capacity: maxUploadCount},
 		spooler:         spooler,
 		backlog:         newBacklog(),
 		referenceQueues: referenceQueues{queues: map[blob.Position]*referenceQueue{}},

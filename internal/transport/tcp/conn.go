@@ -58,13 +58,21 @@ func (o *output) consumeBytes(count int) {
 }
 
 func newConn(connection *net.TCPConn, maxUnpacedRoundTrip time.Duration) (*Conn, error) {
+	c, err := WrapConn(connection)
+	if err == nil {
+		c.restorePacing(maxUnpacedRoundTrip)
+	}
+	return c, err
+}
+
+// WrapConn changes no option of connection. It closes connection if it fails.
+func WrapConn(connection *net.TCPConn) (*Conn, error) {
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	c := &Conn{Conn: connection, connection: connection, raw: raw, pollingStopped: make(chan struct{}, 1)}
 	c.receive, c.send = c.receiveInput, c.sendOutput
-	c.restorePacing(maxUnpacedRoundTrip)
 	return c, nil
 }
 
