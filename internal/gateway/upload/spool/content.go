@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/base/bufferpool"
@@ -30,7 +29,7 @@ type Content struct {
 	// Prefix is the start of the body, for media type detection.
 	Prefix []byte
 
-	file    vfs.File // nil if all stripes are in memory
+	file    *diskFile // nil if all stripes are in memory
 	stripes []*spooledStripe
 	groups  []*spooledGroup
 	spooler *Spooler
@@ -86,12 +85,8 @@ func (s *Spooler) createFile(c *Content) error {
 	if c.file != nil {
 		return nil
 	}
-	path := s.config.FS.PathJoin(s.config.Directory, filePrefix+rand.Text())
-	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		c.file, err = file, s.config.FS.Remove(path)
-	}
-	if err != nil {
+	var err error
+	if c.file, err = s.disk.createFile(s.config.FS.PathJoin(s.config.Directory, filePrefix+rand.Text())); err != nil {
 		return s.reportFileError(err)
 	}
 	return nil
@@ -108,7 +103,7 @@ func (s *Spooler) keepInMemory(c *Content, buffer []byte) {
 func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (err error) {
 	workers, ctx := errgroup.WithContext(ctx)
 	// The kernel serializes the writes to one file by spinning. Waiting here takes no core.
-	var writeMutex sync.Mutex
+	writeTurn := make(chan struct{}, 1)
 	var hashers errgroup.Group
 	hashers.SetLimit(metadataConcurrency)
 	defer func() {
@@ -133,14 +128,15 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 			break
 		}
 		stripe, params, offset := &spooledStripe{}, c.Layout.Params, c.Layout.Size
+		slots := s.fileWorkerSlots
 		if endOffset := offset + int64(len(buffer)); endOffset <= c.memorySize {
-			stripe.memory = buffer
+			stripe.memory, slots = buffer, s.memoryWorkerSlots
 		} else if err := s.createFile(c); err != nil {
 			return err
 		} else if err := s.space.raiseCharge(c, endOffset, false); err != nil {
 			return err
 		}
-		if err := s.workerSlots.Acquire(ctx, 1); err != nil {
+		if err := slots.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		c.stripes = append(c.stripes, stripe)
@@ -153,16 +149,14 @@ func (s *Spooler) fillContent(ctx context.Context, c *Content, body io.Reader) (
 		s.config.ReceivedBytes.Add(float64(len(buffer)))
 		workers.Go(func() error {
 			defer group.writes.Done()
-			defer s.workerSlots.Release(1)
+			defer slots.Release(1)
 			if stripe.hash = params.HashStripe(index, buffer); stripe.memory != nil {
 				return nil
 			}
-			defer bufferpool.Put(buffer)
 			stripe.checksum = crc32c.Update(0, buffer)
-			writeMutex.Lock()
-			defer writeMutex.Unlock()
-			_, err := c.file.WriteAt(buffer, offset)
-			return err
+			writeTurn <- struct{}{}
+			defer func() { <-writeTurn }()
+			return c.file.writeBuffer(buffer, offset)
 		})
 		if !isLast && c.Layout.Size%int64(params.GetGroupSize()) == 0 {
 			s.startEarlyHash(ctx, &hashers, c)
@@ -208,7 +202,7 @@ func (c *Content) readStripe(index int, buffer []byte) ([]byte, error) {
 		return stripe.memory, nil
 	}
 	buffer = buffer[:c.Layout.GetStripeLength(index)]
-	if count, err := c.file.ReadAt(buffer, c.Layout.GetStripeOffset(index)); count < len(buffer) {
+	if err := c.file.readBuffer(buffer, c.Layout.GetStripeOffset(index)); err != nil {
 		return nil, fmt.Errorf("read stripe %d: %w", index, err)
 	}
 	if crc32c.Update(0, buffer) != stripe.checksum {
@@ -254,6 +248,6 @@ func (c *Content) Release() {
 		bufferpool.Put(stripe.memory)
 	}
 	if c.spooler.bodyMemory.Release(c.memorySize); c.file != nil {
-		_ = c.file.Close() // The content is no longer needed.
+		c.file.closeFile()
 	}
 }

@@ -6,14 +6,12 @@ import (
 	"math"
 	"sync"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // space shares the spool's file system among owners. The uploads of one owner may take no more than they leave
 // free. An owner's only upload may take more, but only for bytes that have arrived.
 type space struct {
-	fs        vfs.FS
+	disk      *disk
 	directory string
 
 	// mutex is held during a preallocation, so that the next charge finds the free space reduced.
@@ -31,14 +29,14 @@ func (p *space) raiseCharge(c *Content, size int64, isReserved bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	freeSize := int64(math.MaxInt64)
-	if usage, err := p.fs.GetDiskUsage(p.directory); err == nil { // A failing file system also fails the writes.
+	if usage, err := p.disk.getUsage(p.directory); err == nil { // A failing file system also fails the writes.
 		freeSize = int64(min(usage.AvailBytes, math.MaxInt64))
 	}
 	ownerSize := p.sizes[c.owner] + addedSize
 	isWithinShare := ownerSize <= freeSize-addedSize
 	// Without the reservation, uploads that do not fit together would each fail after taking a part of the space.
 	if addedSize > freeSize || !isWithinShare && ownerSize > size ||
-		isReserved && isWithinShare && errors.Is(c.file.Preallocate(0, size), syscall.ENOSPC) {
+		isReserved && isWithinShare && errors.Is(c.file.preallocateSpace(size), syscall.ENOSPC) {
 		var totalSize int64
 		for _, chargedSize := range p.sizes {
 			totalSize += chargedSize

@@ -24,7 +24,7 @@ const (
 	// limits all of them; further ones go to files.
 	maxMemoryBodySize = 16 << 20
 	bodyMemorySize    = 64 << 20
-	// maxWorkerCount limits the stripes that are being hashed and written concurrently.
+	// maxWorkerCount limits the stripes that are being hashed and written concurrently, in memory and for files each.
 	maxWorkerCount = 8
 )
 
@@ -50,10 +50,12 @@ type Config struct {
 
 // Spooler creates and encodes Content. It is safe for concurrent use.
 type Spooler struct {
-	config      Config
-	space       *space
-	workerSlots *semaphore.Weighted
-	bodyMemory  *semaphore.Weighted
+	config Config
+	space  *space
+	disk   *disk
+	// The stripes in memory have their own workers, so that they never wait for the disk.
+	memoryWorkerSlots, fileWorkerSlots *semaphore.Weighted
+	bodyMemory                         *semaphore.Weighted
 
 	mutex sync.Mutex
 	codec *erasure.Codec // created on first use, because the parameters come with the committee
@@ -64,11 +66,14 @@ func New(config Config) (*Spooler, error) {
 	if err := prepareDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("prepare spool directory %s: %w", config.Directory, err)
 	}
+	spoolDisk, workerCount := &disk{fs: config.FS}, int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))
 	return &Spooler{
-		config:      config,
-		space:       &space{fs: config.FS, directory: config.Directory, sizes: map[string]int64{}},
-		workerSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxWorkerCount))),
-		bodyMemory:  semaphore.NewWeighted(bodyMemorySize),
+		config:            config,
+		space:             &space{disk: spoolDisk, directory: config.Directory, sizes: map[string]int64{}},
+		disk:              spoolDisk,
+		memoryWorkerSlots: semaphore.NewWeighted(workerCount),
+		fileWorkerSlots:   semaphore.NewWeighted(workerCount),
+		bodyMemory:        semaphore.NewWeighted(bodyMemorySize),
 	}, nil
 }
 

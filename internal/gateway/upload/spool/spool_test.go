@@ -35,7 +35,7 @@ func TestCorruptSpoolIsNotEncoded(t *testing.T) {
 	content, err := spooler.ReadBody(t.Context(), params, "", strings.NewReader(strings.Repeat("c", params.StripeSize+1)), 0)
 	require.NoError(t, err)
 	defer content.Release()
-	_, err = content.file.WriteAt([]byte("C"), 0)
+	_, err = content.file.file.WriteAt([]byte("C"), 0)
 	require.NoError(t, err)
 	_, err = spooler.BuildMetadata(t.Context(), content)
 	require.ErrorIs(t, err, ErrUnavailable)
