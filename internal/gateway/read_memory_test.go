@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,10 +14,15 @@ import (
 
 // startPausedViewers starts a read of each path whose client accepts nothing, until stop.
 func startPausedViewers(h *harness, paths []string) (clients []*testClient, stop func()) {
+	return startPausedViewersAt(h, paths, 1)
+}
+
+// startPausedViewersAt is startPausedViewers from addressCount addresses in turn.
+func startPausedViewersAt(h *harness, paths []string, addressCount int) (clients []*testClient, stop func()) {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var waitGroup sync.WaitGroup
-	for _, path := range paths {
-		client := &testClient{writeDelay: time.Hour}
+	for index, path := range paths {
+		client := &testClient{writeDelay: time.Hour, address: fmt.Sprintf("192.0.2.%d:1", 1+index%addressCount)}
 		clients = append(clients, client)
 		waitGroup.Go(func() { client.readBlob(ctx, h, path) })
 		time.Sleep(time.Millisecond)
@@ -53,7 +59,7 @@ func TestCacheHitsAreRefusedBeforeAStreamRunsOutOfMemory(t *testing.T) {
 		stream := &testClient{expected: streamed.content, writeDelay: 200 * time.Millisecond}
 		var waitGroup sync.WaitGroup
 		waitGroup.Go(func() { stream.readBlob(t.Context(), h, streamed.path) })
-		viewers, stop := startPausedViewers(h, slices.Repeat([]string{popular.path}, 3500))
+		viewers, stop := startPausedViewersAt(h, slices.Repeat([]string{popular.path}, 3500), 250)
 		waitGroup.Wait()
 		stop()
 		require.True(t, stream.isComplete())

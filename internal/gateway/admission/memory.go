@@ -1,6 +1,20 @@
 package admission
 
-import "sync/atomic"
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync/atomic"
+)
+
+const (
+	// A client must leave free one part in clientReserveDivisor of what its responses hold. So one address stops at
+	// 73% of the limit, where the others can still start streams.
+	clientReserveDivisor = 3
+	// clientBucketCount is the inverse of the probability that a client shares its count with a given other one.
+	clientBucketCount = 1 << 15
+)
+
+var clientSeed = maphash.MakeSeed()
 
 // Use is a purpose of memory. Its value is the thirty-seconds of the limit that may be in use for it to get more, so
 // memory runs out for each purpose in this order, and a response that has begun is never cut off for lack of it.
@@ -23,6 +37,30 @@ const (
 type Memory struct {
 	Limit     int64
 	UsedBytes atomic.Int64
+	// responseBytes has the charges of ChargeResponse, by a hash of the client's address.
+	responseBytes [clientBucketCount]atomic.Int64
+}
+
+// ChargeResponse takes size bytes for a response to client, unless use or the client's share has no room. If it returns
+// true, the caller must call ReleaseResponse.
+func (m *Memory) ChargeResponse(client netip.Addr, use Use, size int64) bool {
+	clientBytes := m.getClientBytes(client)
+	if !m.HasRoom(use, clientBytes.Load()/clientReserveDivisor) {
+		return false
+	}
+	clientBytes.Add(size)
+	m.UsedBytes.Add(size)
+	return true
+}
+
+// ReleaseResponse returns the bytes of ChargeResponse.
+func (m *Memory) ReleaseResponse(client netip.Addr, size int64) {
+	m.getClientBytes(client).Add(-size)
+	m.UsedBytes.Add(-size)
+}
+
+func (m *Memory) getClientBytes(client netip.Addr) *atomic.Int64 {
+	return &m.responseBytes[maphash.Comparable(clientSeed, client)%clientBucketCount]
 }
 
 // HasRoom reports whether size more bytes may be taken for use.

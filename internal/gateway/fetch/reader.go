@@ -132,7 +132,7 @@ func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 // Close releases what the read holds.
 func (r *Reader) Close() {
 	if r.isCharged {
-		r.fetcher.limiter.Memory.UsedBytes.Add(-responseSize)
+		r.fetcher.limiter.Memory.ReleaseResponse(r.request.Client, responseSize)
 	}
 	r.releaseHandles()
 }
@@ -206,11 +206,10 @@ func (r *Reader) prepareResponse() error {
 			return admission.ErrOverloaded
 		}
 	}
-	if memory := &r.fetcher.limiter.Memory; totalLength > 0 && !r.isCharged {
-		if r.isCharged = memory.HasRoom(use, 0); !r.isCharged {
+	if totalLength > 0 && !r.isCharged {
+		if r.isCharged = r.fetcher.limiter.Memory.ChargeResponse(r.request.Client, use, responseSize); !r.isCharged {
 			return admission.ErrOverloaded
 		}
-		memory.UsedBytes.Add(responseSize)
 	}
 	if err := r.requestStripes(stripeCount); err != nil {
 		return err

@@ -6,12 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestPausedReadsOfOneAddressRefuseNoOtherAddress(t *testing.T) {
-	knownbug.ExpectFailure(t, 7724)
 	runInBubble(t, Config{MemoryBytes: MinMemoryBytes, CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		popular := h.addBlob(testStripeSize)
 		h.requireRead(popular)
@@ -20,5 +17,9 @@ func TestPausedReadsOfOneAddressRefuseNoOtherAddress(t *testing.T) {
 		other := &testClient{expected: popular.content, address: "198.51.100.1:1"}
 		other.readBlob(t.Context(), h, popular.path)
 		require.Equal(t, http.StatusOK, other.status)
+		streamed := h.addBlob(11 << 20)
+		other = &testClient{expected: streamed.content, address: other.address}
+		other.readBlob(t.Context(), h, streamed.path)
+		require.True(t, other.isComplete(), "a stream of another address")
 	})
 }
