@@ -143,7 +143,7 @@ func (g *Gateway) handlePut(w *responseWriter, r *http.Request) error {
 		w.ResponseWriter.WriteHeader(http.StatusContinue)
 	}
 	certificate, err := g.config.Uploader.Put(r.Context(), upload.PutRequest{
-		Target: query.Target, Terms: query.Terms, DetectMediaType: detectMediaType,
+		Target: query.Target, Terms: query.Terms, DetectMediaType: detectMediaType, HasCallerClosed: w.hasClientLeft,
 		Body: http.MaxBytesReader(w.ResponseWriter, body, maxSize), ExpectedSize: r.ContentLength,
 		CheckID: func(id blob.ID) error {
 			if hasExpectedID && id != query.ID {

@@ -11,5 +11,5 @@ The launch with uploads has a p99 of 343 ms, against 102 without them and a targ
 
 **Test.** `TestUploadsBesideALaunchAreStoredAndKeepItsLatency`, an expected failure at a scale of 0.3. At 0.25, which has a seventh more cores per node than the
 full scenario, 20 s passed once and failed once beside other load. The full size was not run again after bugs 8040 and 8041.
-- **Disconnected clients.** A tester found that the queue of bug 8041 counts HTTP/1 uploads whose clients have closed their sockets, since a gateway cannot tell that from a closed sending side. With one thread, busy cores and 700 reads/s,
-  40 such uploads of 8 MB made every upload of 1 KB get 503 for over 45 s, in both runs. No fix was tried, and no test shows this part. A standing queue could cancel such an upload before its quorum.
+
+Uploads of disconnected clients were part of this bug, and are now [bug 8240](bug-8240-disconnected-uploads-refuse-others.md).

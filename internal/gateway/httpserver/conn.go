@@ -15,6 +15,9 @@ const (
 	maxUnsentSize = 384 << 10
 	// drainedSize, with its own receive buffer, is what a client takes while its next stripe is fetched.
 	drainedSize = 64 << 10
+	// discardInput ends after discardIdleTimeout without input, and after discardTimeout in any case.
+	discardIdleTimeout, discardTimeout = 2 * time.Second, 30 * time.Second
+	discardBufferSize                  = 16 << 10
 	// The values of Conn.idleTime that are no time.
 	stateBusy, stateEvicted = -1, -2
 )
@@ -111,6 +114,17 @@ func (c *Conn) Close() error {
 		go c.closeAfterDelivery(state.getDeadline())
 	}
 	return nil
+}
+
+// discardInput reads the socket until its input ends or times out.
+func (c *Conn) discardInput() {
+	socket, buffer := c.NetConn(), make([]byte, discardBufferSize)
+	for endTime := time.Now().Add(discardTimeout); time.Now().Before(endTime); {
+		_ = socket.SetReadDeadline(time.Now().Add(discardIdleTimeout)) // An error recurs in Read.
+		if _, err := socket.Read(buffer); err != nil {
+			return
+		}
+	}
 }
 
 func (c *Conn) closeSocket() {

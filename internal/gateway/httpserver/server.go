@@ -293,7 +293,12 @@ func (c *resumedConn) Read(data []byte) (int, error) {
 	return count, nil
 }
 
-// CloseWrite lets net/http deliver an early refusal to a client that is still sending.
+// CloseWrite follows a response that precedes the end of its request. It then discards the input, because a close with
+// unread input is a reset, which hides the response from a client that sends its whole body before it reads.
 func (c *resumedConn) CloseWrite() error {
-	return c.NetConn().(interface{ CloseWrite() error }).CloseWrite()
+	err := c.NetConn().(interface{ CloseWrite() error }).CloseWrite()
+	if socket := findConn(c); err == nil && !socket.isRefused {
+		socket.discardInput()
+	}
+	return err
 }

@@ -21,6 +21,8 @@ const (
 	sendRateTimeConstant = 3 * time.Second
 	// maxEstimatedSize limits that estimate to the first bytes of an upload, or two huge ones would exclude each other.
 	maxEstimatedSize = 64 << 20
+	// smallUploadPriority precedes the default of 0.
+	smallUploadPriority = -1
 )
 
 // admitWrite takes one of slots for owner, or returns ErrOverloaded after admissionTimeout.
@@ -91,4 +93,19 @@ func (u *Uploader) checkQueueTime(params blob.Params, size int64) error {
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// isAbandonedInOverload reports whether the write delays others for a caller that has probably timed out, and so could not
+// be confirmed. Without overload it continues, since the caller may still be reading, or its retry may need the pairs.
+func (w *write) isAbandonedInOverload() bool {
+	return w.hasCallerClosed != nil && w.uploader.config.Client.Endpoint.GetUploadPacer().HasStandingQueue() && w.hasCallerClosed()
+}
+
+// getStorePriority lets content of one stripe overtake the queued groups of larger uploads while the pacer delays them,
+// which takes seconds for each. At other times the calls keep their order, so small uploads cannot starve a large one.
+func (w *write) getStorePriority() int64 {
+	if w.content.Layout.GetStripeCount() <= 1 && w.uploader.config.Client.Endpoint.GetUploadPacer().GetLimit() > 0 {
+		return smallUploadPriority
+	}
+	return 0
 }

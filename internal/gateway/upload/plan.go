@@ -35,6 +35,8 @@ type plan struct {
 	onSigned      func(blob.Record)
 	checkAccess   func() error
 	confirmCaller func(context.Context) error
+	// hasCallerClosed is that of PutRequest, or nil.
+	hasCallerClosed func() bool
 	// onResolved is set for the tombstone of a resolution, which is not settled at once. After its certificate and its last
 	// commit, it gets the remaining settlementDelay.
 	onResolved func(time.Duration)

@@ -24,6 +24,8 @@ type PutRequest struct {
 	ExpectedSize int64
 	// CheckID, if set, is called before anything is sent to a node. Its error is returned unchanged.
 	CheckID func(blob.ID) error
+	// HasCallerClosed, if set, reports whether the caller has closed at least its sending side.
+	HasCallerClosed func() bool
 	// DetectMediaType, if set, maps the start of the content to Record.MediaType.
 	DetectMediaType func(prefix []byte) uint8
 }
@@ -139,7 +141,7 @@ func (u *Uploader) storeContent(
 			}
 			result, err := request.planReference(tally, description)
 			err = cmp.Or(err, u.lookUpDefaultVisibility(ctx, result, request.Target, tally))
-			result.content, result.metadata = content, metadata
+			result.content, result.metadata, result.hasCallerClosed = content, metadata, request.HasCallerClosed
 			if isStored(tally) {
 				result.held = committee.NewFullSet(params.ShardCount)
 			} else {

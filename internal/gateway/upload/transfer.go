@@ -94,6 +94,7 @@ type transfer struct {
 type storeCall struct {
 	// isDemoted means that it is charged to the backlog instead of the encoding budget.
 	isDemoted bool
+	priority  int64
 	progress  rpc.SendProgress
 }
 
@@ -269,8 +270,9 @@ func (s *transferStep) startStore(o *owner, pairGroups [][]byte) {
 // startStoreCall sends a group of o's transfer that is in inFlight. payload ends with its buffers.
 func (s *transferStep) startStoreCall(o *owner, header wire.StoreRequest, payload [][]byte) {
 	t, member, call := o.transfer, o.member, o.transfer.inFlight[header.Group]
+	call.priority = s.getStorePriority()
 	s.startTask(func() func() {
-		reply, err := s.callStore(t, member, header, payload, &call.progress)
+		reply, err := s.callStore(t, member, header, payload, call)
 		return func() {
 			// The record that the node calls abandoned may be this write's, which an index sync has delivered first.
 			if o.transfer == t && reply.IsAbandoned && header.UnlessAbandoned && s.signed != nil {
@@ -290,7 +292,7 @@ func (s *transferStep) startStoreCall(o *owner, header wire.StoreRequest, payloa
 }
 
 func (s *transferStep) callStore(
-	t *transfer, member committee.Member, header wire.StoreRequest, payload [][]byte, progress *rpc.SendProgress,
+	t *transfer, member committee.Member, header wire.StoreRequest, payload [][]byte, call *storeCall,
 ) (wire.StoreReply, error) {
 	if header.Group > 0 {
 		select {
@@ -300,7 +302,7 @@ func (s *transferStep) callStore(
 		}
 	}
 	reply, part, err := wire.Call[wire.StoreReply](t.ctx, s.uploader.config.Client, member, wire.Request{
-		Method: wire.MethodStore, Class: rpc.ClassWrite, Header: header, Payload: payload, SendProgress: progress,
+		Method: wire.MethodStore, Class: rpc.ClassWrite, Priority: call.priority, Header: header, Payload: payload, SendProgress: &call.progress,
 	})
 	part.Release()
 	if err == nil && header.Group == 0 && !reply.IsAbandoned {

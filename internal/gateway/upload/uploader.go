@@ -51,7 +51,7 @@ var (
 	ErrReferenceEnded = fmt.Errorf("%w: the reference is deleted or expired", ErrNotFound)
 	// ErrVisibility means that the reference is live and has the other visibility.
 	ErrVisibility = errors.New("the reference has another visibility")
-	// ErrOverloaded means that the upload was refused before anything was sent to a node.
+	// ErrOverloaded means that the upload was refused before its record was signed.
 	ErrOverloaded = spool.ErrOverloaded
 	// ErrUnavailable means that there is no certificate. The operation may still take effect.
 	ErrUnavailable = spool.ErrUnavailable

@@ -226,6 +226,10 @@ func (w *write) advanceState() {
 		w.cancel(w.describeStall())
 		return
 	}
+	if isTransferring && w.isAbandonedInOverload() {
+		w.cancel(ErrOverloaded)
+		return
+	}
 	w.wakeTime = w.deadline
 	w.transfers.advanceState(now)
 	w.commits.advanceState(now)
