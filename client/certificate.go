@@ -10,9 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/textfile"
 	"github.com/vanterra/gimbal/internal/committee"
 )
 
@@ -38,7 +38,7 @@ type Certificate struct {
 
 // LoadClusterKey reads the public key of a cluster from a PEM file, such as identity/cluster.pub.
 func LoadClusterKey(path string) (ed25519.PublicKey, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

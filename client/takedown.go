@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -134,8 +133,7 @@ func (c *Client) mayBeManifest(ctx context.Context, listed ListedReference) bool
 	}
 	defer reader.Close()
 	prefix, err := io.ReadAll(reader)
-	prefix = bytes.TrimSpace(prefix)
-	return err == nil && (len(prefix) == 0 || prefix[0] == '{')
+	return err == nil && site.MayStartManifest(prefix)
 }
 
 func isLiveAndPublic(listed ListedReference) bool {

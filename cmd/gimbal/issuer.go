@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/textfile"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
@@ -39,7 +40,7 @@ type revokeIssuerCommand struct {
 }
 
 func (c *addIssuerCommand) Run(ctx context.Context, g *globals) error {
-	encodedKey, err := os.ReadFile(c.PublicKeyFile)
+	encodedKey, err := textfile.ReadFile(c.PublicKeyFile)
 	if err != nil {
 		return err
 	}

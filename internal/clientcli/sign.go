@@ -2,10 +2,10 @@ package clientcli
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/textfile"
 	"github.com/vanterra/gimbal/internal/site"
 )
 
@@ -25,7 +25,7 @@ func (c *signCommand) Run(g *Globals) error {
 	if c.Expires < time.Second {
 		return fmt.Errorf("--expires is %s, expected at least 1s", c.Expires)
 	}
-	encodedKey, err := os.ReadFile(c.KeyFile)
+	encodedKey, err := textfile.ReadFile(c.KeyFile)
 	if err != nil {
 		return err
 	}

@@ -3,11 +3,12 @@ package clientcli
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/vanterra/gimbal/internal/base/textfile"
 )
 
 // TokenFlags select a bearer token.
@@ -42,8 +43,8 @@ func (f TokenFlags) SelectToken(localToken string) (string, error) {
 		}
 		return f.Token, nil
 	}
-	content, err := os.ReadFile(f.TokenFile)
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	content, err := textfile.ReadFile(f.TokenFile)
+	token := strings.TrimSpace(string(content))
 	if err == nil && f.Token != "" && f.Token != token {
 		err = fmt.Errorf("GIMBAL_TOKEN differs from the token in GIMBAL_TOKEN_FILE (%s); unset one of them", f.TokenFile)
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/base/textfile"
 )
 
 type verifyCommand struct {
@@ -37,7 +38,7 @@ func (c *verifyCommand) Run(g *Globals) error {
 		}
 		defer input.Close()
 	}
-	lines := bufio.NewScanner(input)
+	lines := bufio.NewScanner(textfile.NewReader(input))
 	lines.Buffer(nil, client.MaxCertificateJSONSize)
 	lines.Split(scanCertificate)
 	result := errors.New("found no certificate in " + formatPath(c.Path))

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/vanterra/gimbal/internal/base/textfile"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/daemon"
 	"github.com/vanterra/gimbal/internal/daemon/config"
@@ -140,7 +141,7 @@ func AcceptGrant(directory string, reader io.Reader) (identity.Peer, error) {
 }
 
 func readDocument(reader io.Reader, expectedFormat string, document any) error {
-	content, err := io.ReadAll(io.LimitReader(reader, maxDocumentSize+1))
+	content, err := io.ReadAll(io.LimitReader(textfile.NewReader(reader), maxDocumentSize+1))
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -137,7 +136,7 @@ func (*manifestBuffer) WaitUntilDrained() (isDrained bool, _ error) { return tru
 
 func (b *manifestBuffer) WriteStripe(_ *cache.Entry, data []byte) error {
 	if b.data == nil {
-		if text := bytes.TrimSpace(data); len(text) > 0 && text[0] != '{' {
+		if !site.MayStartManifest(data) {
 			return fmt.Errorf("%w: expected a JSON object", site.ErrInvalidManifest)
 		}
 		b.data = make([]byte, 0, b.size)

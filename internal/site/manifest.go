@@ -14,6 +14,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
@@ -31,6 +33,9 @@ const (
 	indexName       = "index.html"
 	// entryOverhead is the memory of one entry of Manifest.Files, without the bytes of its strings.
 	entryOverhead = 192
+	// maxEquivalentPathSize limits the paths that FindFile normalizes. A decomposition at most triples the size of UTF-8.
+	maxEquivalentPathSize = 3 * MaxPathSize
+	byteOrderMark         = "\ufeff"
 )
 
 // ErrInvalidManifest is wrapped by every error of ParseManifest.
@@ -47,6 +52,9 @@ type File struct {
 // Manifest lists the files of a site by their relative paths, whose separator is "/".
 type Manifest struct {
 	Files map[string]File
+
+	// pathsByNFC has the paths that are not in Unicode's composed form, as macOS writes them, by that form. ParseManifest sets it.
+	pathsByNFC map[string]string
 }
 
 // GetReferenceName returns the name of the references by which the site id holds its blobs.
@@ -55,19 +63,41 @@ func GetReferenceName(id blob.ID) string {
 	return string(hex.AppendEncode(append(buffer[:0], referencePrefix...), id[:]))
 }
 
-// FindFile returns the file for the decoded path of a URL, relative to the site's root.
+// FindFile returns the file for the decoded path of a URL, relative to the site's root. Without a file of exactly that
+// path, it returns one whose path is canonically equivalent.
 func (m *Manifest) FindFile(path string) (file File, isFound bool) {
 	if path == "" || strings.HasSuffix(path, "/") {
 		path += indexName
 	}
-	file, isFound = m.Files[path]
+	if file, isFound = m.Files[path]; isFound || len(path) > maxEquivalentPathSize {
+		return file, isFound
+	}
+	path = norm.NFC.String(path)
+	file, isFound = m.Files[cmp.Or(m.pathsByNFC[path], path)]
 	return file, isFound
+}
+
+// indexUncomposedPaths sets pathsByNFC. Among equivalent paths it prefers the composed one, and then the first in byte order.
+func (m *Manifest) indexUncomposedPaths() {
+	for path := range m.Files {
+		composed := norm.NFC.String(path)
+		if _, isListed := m.Files[composed]; isListed {
+			continue
+		}
+		if m.pathsByNFC == nil {
+			m.pathsByNFC = map[string]string{}
+		}
+		m.pathsByNFC[composed] = min(path, cmp.Or(m.pathsByNFC[composed], path))
+	}
 }
 
 // EstimateMemory returns the bytes that m keeps allocated.
 func (m *Manifest) EstimateMemory() (size int64) {
 	for path, file := range m.Files {
 		size += int64(entryOverhead + len(path) + len(file.ContentType))
+	}
+	for path := range m.pathsByNFC {
+		size += int64(entryOverhead + len(path))
 	}
 	return size
 }
@@ -95,19 +125,26 @@ func CheckManifestSize(size int64) error {
 	return nil
 }
 
+// MayStartManifest reports whether prefix can be the first bytes of a manifest.
+func MayStartManifest(prefix []byte) bool {
+	text := bytes.TrimSpace(bytes.TrimPrefix(prefix, []byte(byteOrderMark)))
+	return len(text) == 0 || text[0] == '{'
+}
+
 // ParseManifest parses untrusted JSON. It ignores unknown fields.
 func ParseManifest(encoded []byte) (*Manifest, error) {
 	if err := CheckManifestSize(int64(len(encoded))); err != nil {
 		return nil, err
 	}
 	m := &Manifest{}
-	err := m.decode(encoded)
+	err := m.decode(bytes.TrimPrefix(encoded, []byte(byteOrderMark)))
 	if err == nil {
 		err = m.validate()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %.300s", ErrInvalidManifest, err.Error())
 	}
+	m.indexUncomposedPaths()
 	return m, nil
 }
 

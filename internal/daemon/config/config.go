@@ -38,15 +38,21 @@ func Write(directory string, values map[string]any) error {
 	return identity.WritePrivateFile(filepath.Join(directory, FileName), content)
 }
 
-// Read returns the values of the default configuration file in directory.
+// Read returns the values of the default configuration file in directory, for Write.
 func Read(directory string) (map[string]any, error) {
 	path, values := filepath.Join(directory, FileName), map[string]any{}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := yaml.Unmarshal(content, &values); err != nil {
+	var nodes map[string]yaml.Node
+	if err := cmp.Or(yaml.Unmarshal(content, &values), yaml.Unmarshal(content, &nodes)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for key, node := range nodes {
+		if node.Kind == yaml.ScalarNode && node.ShortTag() == "!!int" { // YAML reads 0100 as octal, and a flag as decimal.
+			values[key] = &yaml.Node{Kind: yaml.ScalarNode, Value: node.Value}
+		}
 	}
 	return values, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/base/textfile"
 )
 
 // CreateKey writes a secret key in the format of age-keygen to a new file at path, and returns its public key.
@@ -32,7 +33,7 @@ func CreateKey(path string) (publicKey string, _ error) {
 
 // LoadPublicKeys reads a file of age's public keys, or of secret ones.
 func LoadPublicKeys(path string) (recipients []age.Recipient, _ error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +57,7 @@ func LoadPublicKeys(path string) (recipients []age.Recipient, _ error) {
 
 // LoadSecretKeys reads a file of age's secret keys.
 func LoadSecretKeys(path string) ([]age.Identity, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -8,11 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/vanterra/gimbal/internal/base/textfile"
 )
 
 const certificateReloadInterval = time.Second
@@ -53,8 +54,8 @@ func (l *CertificateLoader) loadFiles() error {
 
 // loadKeyPair is tls.LoadX509KeyPair, except that it checks every certificate of the chain and skips no malformed one.
 func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
-	chain, chainError := os.ReadFile(certificateFile)
-	key, keyError := os.ReadFile(keyFile)
+	chain, chainError := textfile.ReadFile(certificateFile)
+	key, keyError := textfile.ReadFile(keyFile)
 	if err := errors.Join(chainError, keyError); err != nil {
 		return tls.Certificate{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vanterra/gimbal/internal/base/durable"
+	"github.com/vanterra/gimbal/internal/base/textfile"
 )
 
 // Names of the PEM files in a process's directory.
@@ -121,7 +122,7 @@ func writePEM(directory, name, blockType string, data []byte) error {
 
 func readPEM(directory, name string) ([]byte, error) {
 	path := filepath.Join(directory, name)
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
