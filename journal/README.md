@@ -146,6 +146,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The reproductions after the redesign](reviews/reproductions.md)
 - [The revocation feed (model-tested)](reviews/revocation-feed.md)
 - [Review of the routing client, delegated misses and early tickets](reviews/routed-reads-and-delegation.md)
+- [Test of the proxy files, S3's retries and the browser's routing (model-tested)](reviews/proxies-and-s3-retries.md)
 - [Routing and prewarming, model-tested](reviews/routing.md)
 - [Test of hidden public writes, policies and S3's moves (model-tested)](reviews/hidden-writes-and-s3-moves.md)
 - [Test of the S3 catalog's upkeep (model-tested)](reviews/s3-catalog-upkeep.md)
