@@ -30,7 +30,7 @@ type SiteFile = site.File
 // ErrInvalidManifest means that a blob is not the manifest of a site, or that it exceeds the limits.
 var ErrInvalidManifest = site.ErrInvalidManifest
 
-// ErrManifestUnreadable means that a deletion has left a site's files as they were, since its manifest is blocked, deleted or private to others.
+// ErrManifestUnreadable means that a deletion has left a site's files as they were, since its manifest is blocked, deleted, lost or private to others.
 var ErrManifestUnreadable = errors.New("its files may remain, since the manifest that lists them cannot be read")
 
 // WithParallelism replaces DefaultParallelism.

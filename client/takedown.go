@@ -67,7 +67,7 @@ func (c *Client) DeleteOwnerReference(ctx context.Context, id ID, owner, name st
 // DeleteAll deletes the references of every owner. The token needs the right to delete all.
 //
 // If id is a site, it first deletes that site's references to its files. It returns ErrManifestUnreadable if it cannot: it then
-// deletes nothing of a blocked site, and only the manifest of another owner's private one. It returns ErrNotFound if id had no
+// deletes nothing of a blocked site, and only the manifest of a lost one or of another owner's private one. It returns ErrNotFound if id had no
 // reference, since nothing then shows whether id was a site whose files remain.
 func (c *Client) DeleteAll(ctx context.Context, id ID) error {
 	references, err := c.ListBlobReferences(ctx, id)
@@ -95,9 +95,9 @@ func (c *Client) takeDownBlob(ctx context.Context, id ID, owner *string, referen
 	switch {
 	case errors.Is(err, ErrInvalidManifest):
 		return deleteReferences()
-	case errors.Is(err, ErrNotFound) && !slices.ContainsFunc(siteReferences, isLiveAndPublic):
-		// The caller can never read this manifest, so keeping it would only keep the site's signed URLs working.
-		return cmp.Or(deleteReferences(), wrapManifestError(id, err))
+	case errors.Is(err, ErrNotFound) && !slices.ContainsFunc(siteReferences, isLiveAndPublic), lacksShards(err):
+		// The caller may never read this manifest, which is private or lost. The files' references still have the site's name.
+		return cmp.Or(deleteReferences(), fmt.Errorf("site %s is deleted, but %w: %w", id, ErrManifestUnreadable, err))
 	case err != nil:
 		return wrapManifestError(id, err)
 	}
@@ -134,6 +134,12 @@ func (c *Client) mayBeManifest(ctx context.Context, listed ListedReference) bool
 	defer reader.Close()
 	prefix, err := io.ReadAll(reader)
 	return err == nil && site.MayStartManifest(prefix)
+}
+
+// lacksShards reports whether the last attempt of a read found too few shards, rather than an overloaded or unreachable gateway.
+func lacksShards(err error) bool {
+	refusal, isRefusal := errors.AsType[*StatusError](err)
+	return isRefusal && refusal.Code == "unavailable"
 }
 
 func isLiveAndPublic(listed ListedReference) bool {

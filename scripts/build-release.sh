@@ -21,7 +21,8 @@ for platform; do
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-s -X github.com/vanterra/gimbal/internal/base/version.release=$VERSION" -o "$staging_directory/$name/" \
     ./cmd/gimbal ./cmd/gimbal-client ./cmd/gimbal-s3
-  cp -R README.md CHANGELOG.md CONTRIBUTING.md LICENSE deploy docs examples journal "$staging_directory/$name/"
+  # The manual links to source files, and the examples need the module and web/.
+  git ls-files -z | tar -c --null -T - | tar -x -C "$staging_directory/$name"
   tar -czf "dist/$name.tar.gz" --owner=0 --group=0 -C "$staging_directory" "$name"
   echo "dist/$name.tar.gz"
 done

@@ -49,12 +49,16 @@ func (c *atRiskCommand) Run(ctx context.Context, g *globals) error {
 	}
 	output := bufio.NewWriter(os.Stdout)
 	err = survey.VisitBlobs(ctx, func(id blob.ID, counts inventory.ShardCounts) error {
-		isReadable := counts.Served > current.Params.GetMaxFaulty()
+		maxFaulty := current.Params.GetMaxFaulty()
+		// A node may claim shards of its own slots that it will not serve, so only those beyond f are certain.
+		isReadable, certainCount := counts.Served > maxFaulty, max(0, counts.Served-maxFaulty)
 		if c.IsJSON {
-			fields := map[string]any{"blob_id": id, "shard_count": counts.Served, "old_shard_count": counts.Old, "is_readable": isReadable}
-			return json.NewEncoder(output).Encode(fields)
+			return json.NewEncoder(output).Encode(map[string]any{
+				"blob_id": id, "shard_count": counts.Served, "certain_shard_count": certainCount, "old_shard_count": counts.Old, "is_readable": isReadable,
+			})
 		}
-		_, err := fmt.Fprintf(output, "%s  %3d  %s%s\n", id, counts.Served, selectText(isReadable, "readable", "unreadable"),
+		_, err := fmt.Fprintf(output, "%s  %3d  %s%s%s\n", id, counts.Served, selectText(isReadable, "readable", "unreadable"),
+			selectText(isReadable && certainCount <= maxFaulty, fmt.Sprintf("  (only %d if f shards lie)", certainCount), ""),
 			selectText(counts.Old > 0, fmt.Sprintf("  (%d more on old disks)", counts.Old), ""))
 		return err
 	})

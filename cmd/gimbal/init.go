@@ -42,13 +42,14 @@ func (c *initCommand) Run(g *globals) error {
 		return err
 	}
 	fmt.Printf("Created a cluster in %s. Keep that directory private: it holds the cluster's keys.\n", g.Directory)
-	fmt.Println("Move each directory or grant below to its machine, and run its command there:")
+	fmt.Println("Copy each directory or grant below to its machine, and run its command there with the path of the copy:")
 	for role, process := range spec.All() {
 		directory := cluster.GetProcessDirectory(g.Directory, identity.Peer{Role: role, ID: process.ID})
 		if process.Keys == nil {
 			fmt.Printf("  gimbal %s --dir %s  # %s\n", role, quoteShellWord(directory), process.Address)
 		} else {
-			fmt.Printf("  gimbal enroll accept %s  # %s\n", quoteShellWord(filepath.Join(directory, cluster.GrantFile)), process.Address)
+			fmt.Printf("  gimbal enroll accept --dir DIR %s  # %s; DIR is the --dir of its request\n",
+				quoteShellWord(filepath.Join(directory, cluster.GrantFile)), process.Address)
 		}
 	}
 	return nil

@@ -63,6 +63,9 @@ func (c *listCommand) Run(ctx context.Context, g *globals) error {
 		}
 		return nil
 	})
+	if len(usages) > 0 && !c.IsJSON && err == nil {
+		fmt.Fprintln(os.Stderr, "OWNER  REFERENCES  BLOBS  BYTES") // Standard output has only rows, as in the other listings.
+	}
 	for _, owner := range slices.Sorted(maps.Keys(usages)) {
 		if err == nil {
 			err = c.printUsage(output, usages[owner])

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/blob"
@@ -17,6 +19,7 @@ import (
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/site"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
@@ -55,6 +58,7 @@ func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
 	if err := c.completeBlobs(ctx, self, client, request.Blobs); err != nil {
 		return err
 	}
+	endTime := time.Now().Add(c.Duration)
 	progress, err := client.Prewarm(ctx, request)
 	if err != nil && len(progress.Loading) > 0 {
 		return fmt.Errorf("these processes are still loading: %s: %w", strings.Join(progress.Loading, ", "), err)
@@ -62,6 +66,19 @@ func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
 	if len(progress.Down) > 0 && c.Duration > 0 {
 		fmt.Fprintln(os.Stderr, "gimbal: warning: these processes are down, and load the blobs when they return:", strings.Join(progress.Down, ", "))
 	}
+	if err != nil {
+		return err
+	}
+	blobCount := english.Plural(len(request.Blobs), "blob", "")
+	if c.Duration == 0 {
+		_, err = fmt.Println("Released", blobCount)
+		return err
+	}
+	var totalSize int64
+	for _, prewarm := range request.Blobs {
+		totalSize += prewarm.Size
+	}
+	_, err = fmt.Printf("Prewarmed %s of %s until %s\n", blobCount, humanize.IBytes(uint64(totalSize)), endTime.UTC().Format(time.RFC3339))
 	return err
 }
 
@@ -69,7 +86,7 @@ func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
 func (c *prewarmCommand) completeBlobs(ctx context.Context, self *identity.Identity, client *control.Client, blobs map[blob.ID]membership.Prewarm) error {
 	current, err := client.GetCommittee(ctx)
 	if err == nil && c.Site {
-		if err = describeBlobs(ctx, self, current, blobs); err == nil {
+		if err = c.describeBlobs(ctx, self, current, blobs); err == nil {
 			err = addSiteFiles(ctx, self, client, current, blobs)
 		}
 	}
@@ -79,11 +96,11 @@ func (c *prewarmCommand) completeBlobs(ctx context.Context, self *identity.Ident
 	case len(blobs) > control.MaxPrewarmCount:
 		return fmt.Errorf("%d blobs would be prewarmed, expected at most %d", len(blobs), control.MaxPrewarmCount)
 	}
-	return describeBlobs(ctx, self, current, blobs)
+	return c.describeBlobs(ctx, self, current, blobs)
 }
 
 // describeBlobs sets the size and the audience of each blob, from the reference that lives longest.
-func describeBlobs(ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm) error {
+func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm) error {
 	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
 	lister, getTime := inventory.NewReferenceLister(endpoint), inventory.SampleNodeClock(ctx, endpoint, current)
@@ -93,19 +110,23 @@ func describeBlobs(ctx context.Context, self *identity.Identity, current *commit
 	for _, id := range slices.Collect(maps.Keys(blobs)) {
 		group.Go(func() error {
 			var selected *blob.Record
-			var isPublic bool
+			var isPublic, isSite bool
 			err := lister.ListBlob(ctx, current, id, func(record blob.Record, isDeleted bool) {
 				if isDeleted || !record.IsLive(getTime()) {
 					return
 				}
+				isSite = isSite || record.Reference.Name == site.GetReferenceName(id)
 				if isPublic = isPublic || !record.IsPrivate(); selected == nil || record.ExpiresAt > selected.ExpiresAt {
 					selected = &record
 				}
 			})
-			if err != nil {
+			switch {
+			case err != nil:
 				return fmt.Errorf("look up blob %s: %w", id, err)
-			} else if selected == nil {
+			case selected == nil:
 				return fmt.Errorf("blob %s is absent, deleted or expired", id)
+			case isSite && !c.Site:
+				return fmt.Errorf("%s is a site: pass --site to load its files", id)
 			}
 			prewarm := membership.Prewarm{Size: selected.Size}
 			if !isPublic {

@@ -21,7 +21,7 @@ import (
 type rotateCommand struct {
 	operatorFlags
 
-	Mode       planner.Mode  `default:"replace" enum:"replace,reshuffle" help:"replace: hand over to standby nodes, or reshuffle if there are none. reshuffle: move slots among the serving nodes."`
+	Mode       planner.Mode  `default:"replace" enum:"replace,reshuffle" help:"replace: hand over to standby nodes, waiting for those that still drain, or reshuffle if there are none. reshuffle: move slots among the serving nodes."`
 	Fraction   float64       `default:"0.1" help:"Share of the slots to move, above 0 and at most 1 (default: ${default})."`
 	Notice     time.Duration `default:"0s" help:"Announce the next owners this long before the epoch starts, so that they copy early."`
 	ShouldWait bool          `name:"wait" help:"Return when the handover is complete."`

@@ -139,6 +139,15 @@ groups:
         annotations:
           summary: "Edges that are down or reach no gateway: {{ $value }}."
           runbook: docs/runbooks.md#gimbaledgenotserving
+      - alert: GimbalNoEdgeServing
+        expr: >
+          max(gimbal_controller_edges{state="down"}) > 0 and max(gimbal_controller_edges{state="up"}) == 0
+          or max(gimbal_edge_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Every edge is down or reaches no gateway.
+          runbook: docs/runbooks.md#gimbalnoedgeserving
       - alert: GimbalRevocationFeedStale
         expr: count(gimbal_revocation_feed_age_seconds > 25)
         for: 5m

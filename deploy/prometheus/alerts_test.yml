@@ -78,12 +78,27 @@ tests:
     input_series:
       - {series: 'gimbal_controller_health{state="healthy"}', values: 1x10}
       - {series: 'gimbal_controller_edges{state="down"}', values: 0x10}
-      - {series: gimbal_edge_ready, values: 0x10}
+      - {series: 'gimbal_edge_ready{instance="e0"}', values: 0x10}
+      - {series: 'gimbal_edge_ready{instance="e1"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="GimbalEdgeNotServing"}', value: 1}
+
+  - name: edges are critical while all are down, or all reach no gateway
+    interval: 1m
+    input_series:
+      - {series: 'gimbal_controller_health{state="healthy"}', values: 1x11}
+      - {series: 'gimbal_controller_edges{state="down"}', values: 2x3 1x7}
+      - {series: 'gimbal_controller_edges{state="up"}', values: 0x3 1x7}
+      - {series: gimbal_edge_ready, values: _x4 1x3 0x3}
+    promql_expr_test:
+      - expr: &critical count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 3m
+        exp_samples: &noEdge [{labels: '{alertname="GimbalNoEdgeServing"}', value: 1}]
+      - {expr: *critical, eval_time: 7m, exp_samples: []}
+      - {expr: *critical, eval_time: 11m, exp_samples: *noEdge}
 
   - name: an outdated list of deletions alerts
     interval: 1m

@@ -1,13 +1,25 @@
 package clientcli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/base/textfile"
 	"github.com/vanterra/gimbal/internal/site"
 )
+
+const (
+	signCheckTimeout = 3 * time.Second
+	// checkTokenLifetime allows for a local clock that lags.
+	checkTokenLifetime = 5 * time.Minute
+)
+
+var errSiteAsBlob = errors.New("the ID is a site's, so the URL reads only its manifest: pass --site")
 
 type signCommand struct {
 	ID         client.ID     `arg:"" name:"id" help:"Blob ID, or with --site a site's ID."`
@@ -21,7 +33,11 @@ type signCommand struct {
 	Gateway    []string      `aliases:"url" placeholder:"URL" help:"Gateway or edge that the URL names; only the first counts. Default: a gateway of the cluster running in --dir."`
 }
 
-func (c *signCommand) Run(g *Globals) error {
+func (c *signCommand) Help() string {
+	return "After it has printed the URL, it fails if the gateway refuses to read the blob for that issuer and owner. It only warns if the gateway does not answer."
+}
+
+func (c *signCommand) Run(ctx context.Context, g *Globals) error {
 	if c.Expires < time.Second {
 		return fmt.Errorf("--expires is %s, expected at least 1s", c.Expires)
 	}
@@ -37,9 +53,15 @@ func (c *signCommand) Run(g *Globals) error {
 	if c.NotBefore.After(startTime) {
 		startTime = c.NotBefore
 	}
-	token, err := client.SignToken(client.Claims{
+	claims := client.Claims{
 		Issuer: c.Issuer, Owner: c.Owner, Scope: client.ScopeRead, BlobID: &c.ID, NotBefore: c.NotBefore, ExpiresAt: startTime.Add(c.Expires),
-	}, key)
+	}
+	token, err := client.SignToken(claims, key)
+	if err != nil {
+		return err
+	}
+	claims.NotBefore, claims.ExpiresAt = time.Time{}, time.Now().Add(checkTokenLifetime)
+	checkToken, err := client.SignToken(claims, key)
 	if err != nil {
 		return err
 	}
@@ -47,7 +69,7 @@ func (c *signCommand) Run(g *Globals) error {
 	if err != nil {
 		return err
 	}
-	gateway, err := client.New(client.Config{URL: urls[0]})
+	gateway, err := client.New(client.Config{URL: urls[0], Token: checkToken, RetryBudget: -1})
 	if err != nil {
 		return err
 	}
@@ -55,6 +77,44 @@ func (c *signCommand) Run(g *Globals) error {
 	if c.Site {
 		url = gateway.GetSiteURL(c.ID, token, string(c.SiteDomain))
 	}
-	_, err = fmt.Println(url)
-	return err
+	if _, err = fmt.Println(url); err != nil {
+		return err
+	}
+	checkCtx, cancel := context.WithTimeout(ctx, signCheckTimeout)
+	defer cancel()
+	switch err := c.checkAccess(checkCtx, gateway); {
+	case errors.Is(err, client.ErrUnauthorized), errors.Is(err, client.ErrBlocked), errors.Is(err, client.ErrInvalidManifest):
+		return fmt.Errorf("the URL does not work: %w", err)
+	case errors.Is(err, client.ErrNotFound):
+		return fmt.Errorf("the URL does not work: the --owner %q has no live reference to %s", c.Owner, c.ID)
+	case errors.Is(err, errSiteAsBlob):
+		return err
+	case err != nil:
+		fmt.Fprintln(os.Stderr, "gimbal: warning: the URL was not checked:", err)
+	}
+	return ctx.Err()
+}
+
+// checkAccess reads as the URL will, with a gateway that has a current token of the same claims.
+func (c *signCommand) checkAccess(ctx context.Context, gateway *client.Client) error {
+	// An invalid token would still read a public blob, which it does not in a path.
+	if _, err := gateway.DescribeToken(ctx); errors.Is(err, client.ErrNotFound) {
+		return errors.New("the server does not serve /v1/token") // A CDN may pass on only the reads.
+	} else if err != nil {
+		return err
+	}
+	info, err := gateway.Stat(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	if !c.Site && (!strings.HasPrefix(info.ContentType, "application/json") || info.Size > site.MaxManifestSize) {
+		return nil
+	}
+	switch _, err := gateway.GetManifest(ctx, c.ID); {
+	case c.Site:
+		return err
+	case err == nil:
+		return errSiteAsBlob
+	}
+	return nil
 }

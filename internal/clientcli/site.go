@@ -72,6 +72,9 @@ func (c *sitePutCommand) Run(ctx context.Context, g *Globals) error {
 		return addVisibilityHint(err)
 	}
 	warnOfSkippedPaths(stored.SkippedPaths, "not a regular file, or hidden (see --include-hidden)")
+	if stored.Visibility == client.Private && !c.JSON {
+		fmt.Fprintln(os.Stderr, `gimbal: the site is private, so its URL gets 404 until "site publish"; "sign --site" prints one that works now`)
+	}
 	result := sitePutResult{stored.Certificate, len(stored.Manifest.Files), gateway.GetSiteURL(stored.ID, "", ""), stored.SkippedPaths}
 	return c.printResult(result, fmt.Sprintf("%s  %d files  %s  %s", stored.ID, result.FileCount, stored.Visibility, result.URL))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/site"
 )
 
 // errOtherOwners refuses a deletion of all references.
@@ -60,23 +61,38 @@ func (c *deleteCommand) Run(ctx context.Context, g *Globals) error {
 		result, text := map[string]any{"blob_id": id, "deleted": true}, id.String()+"  deleted"
 		switch {
 		case c.Owner != nil && c.Reference != "":
-			return result, text, gateway.DeleteOwnerReference(ctx, id, *c.Owner, c.Reference)
+			return result, text + " " + describeReference(c.Reference), gateway.DeleteOwnerReference(ctx, id, *c.Owner, c.Reference)
 		case c.Owner != nil:
 			deleted, err := gateway.DeleteOwnerReferences(ctx, id, *c.Owner)
 			if err == nil && len(deleted) == 0 { // A misspelled owner must not pass for a takedown.
 				err = fmt.Errorf("%w: the owner %q has no live reference to %s", client.ErrNotFound, *c.Owner, id)
 			}
 			result["reference_count"] = len(deleted)
-			return result, fmt.Sprintf("%s %s of %q", text, english.Plural(len(deleted), "reference", ""), *c.Owner), err
+			return result, fmt.Sprintf("%s %s of %q", text, english.Plural(len(deleted), "reference", ""), *c.Owner), addSiteFilesHint(id, err)
 		case !c.All:
-			return result, text, gateway.Delete(ctx, id, client.WithReference(c.Reference))
+			return result, text + " " + describeReference(c.Reference), gateway.Delete(ctx, id, client.WithReference(c.Reference))
 		case !c.IsForced:
 			if err := checkOtherOwners(ctx, gateway, id); err != nil {
 				return nil, "", err
 			}
 		}
-		return result, text, gateway.DeleteAll(ctx, id)
+		return result, text, addSiteFilesHint(id, gateway.DeleteAll(ctx, id))
 	})
+}
+
+// describeReference keeps the deletion of one reference from being taken for that of the blob.
+func describeReference(name string) string {
+	if name == "" {
+		return "the unnamed reference"
+	}
+	return fmt.Sprintf("the reference %q", name)
+}
+
+func addSiteFilesHint(id client.ID, err error) error {
+	if errors.Is(err, client.ErrManifestUnreadable) {
+		return fmt.Errorf(`%w; "gimbal list --by reference" shows them under the name %s`, err, site.GetReferenceName(id))
+	}
+	return err
 }
 
 // checkOtherOwners returns errOtherOwners, with their names, if any owner but the token's has a live reference to id.

@@ -36,7 +36,7 @@ func (e *apiError) Error() string { return e.Message }
 var (
 	errUnauthorized     = &apiError{http.StatusUnauthorized, "unauthorized", "expected the header Authorization: Bearer TOKEN with a valid token"}
 	errForbidden        = &apiError{http.StatusForbidden, "forbidden", "the token lacks the right for this operation"}
-	errNotFound         = &apiError{http.StatusNotFound, "not_found", "the blob is absent, deleted or expired"}
+	errNotFound         = &apiError{http.StatusNotFound, "not_found", "the blob is absent, deleted, expired or private to others"}
 	errUnknownRoute     = &apiError{http.StatusNotFound, "unknown_route", "the path is not part of the API"}
 	errMethodNotAllowed = &apiError{http.StatusMethodNotAllowed, "method_not_allowed", "the path supports only the methods in the Allow header"}
 	errBodyTimeout      = &apiError{http.StatusRequestTimeout, "timeout", "the request body made no progress for " + clientTimeout.String()}

@@ -18,7 +18,9 @@ const referenceStateHeader = "X-Reference-State"
 var errPrivateContent = &apiError{http.StatusConflict, "visibility_conflict",
 	"the token's owner stores this blob privately under another reference: name the visibility, private or public"}
 var errVisibilityConflict = &apiError{http.StatusConflict, "visibility_conflict",
-	"the reference is live with the other visibility; publish it, or delete it first"}
+	"the reference is live with the other visibility: to make it public, publish it; to make it private, delete it first"}
+var errNoReference = &apiError{http.StatusNotFound, "not_found",
+	"the owner has no live reference of this name to the blob; those of a site are named site/ID"}
 
 // Uploader is the write path, implemented by *upload.Uploader.
 type Uploader interface {
@@ -65,6 +67,8 @@ func (g *Gateway) finishWrite(
 		return errVisibilityConflict
 	case errors.Is(err, upload.ErrPrivateContent):
 		return errPrivateContent
+	case errors.Is(err, upload.ErrNotFound) && status != http.StatusCreated:
+		return errNoReference
 	case err != nil:
 		return err
 	}

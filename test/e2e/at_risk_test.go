@@ -49,5 +49,6 @@ func TestAtRiskWorksAfterAControllerRestartInAnOutage(t *testing.T) {
 	}
 	startProcess(t, c.Controllers[0].Command...)
 	getStatus(t, c.directory)
-	require.Equal(t, formatRiskLines(blobs, "2 readable"), c.listBlobsAtRisk(t))
+	require.Equal(t, formatRiskLines(blobs, "2 readable (only 1 if f shards lie)"), c.listBlobsAtRisk(t))
+	require.Contains(t, c.runOperatorCommand(t, "at-risk", "--json"), `"certain_shard_count":1,`)
 }

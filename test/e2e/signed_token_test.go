@@ -102,7 +102,8 @@ func TestTokensOfPyJWTAndOfTheSignCommandServePrivateContent(t *testing.T) {
 		path := signURL("--owner", "alice")
 		require.Equal(t, content, string(anonymous.sendRequest(t, http.MethodGet, path, nil).requireStatus(t, http.StatusOK).body))
 		for refusedPath, status := range map[string]int{
-			"/v1/blobs/" + id: 404, signURL("--owner", "bob"): 401, strings.Replace(path, "blobs/"+id, "blobs/"+computeID(nil), 1): 403,
+			"/v1/signed/" + issuer.signToken(t, "bob", "read", map[string]any{"blob": id}) + "/blobs/" + id: 401,
+			"/v1/blobs/" + id: 404, strings.Replace(path, "blobs/"+id, "blobs/"+computeID(nil), 1): 403,
 			signURL("--owner", "alice", "--not-before", time.Now().Add(24*time.Hour).Format(time.RFC3339)):        401,
 			"/v1/signed/" + issuer.signToken(t, "alice", "read", map[string]any{"aud": "other"}) + "/blobs/" + id: 401,
 		} {
