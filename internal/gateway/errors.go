@@ -105,6 +105,9 @@ func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))
 		g.recordRefusal(response, "method", r.Method, "path", getLoggedPath(r), "error", err, "request_id", w.requestID)
+		if isFromBalancer(r) && g.isOwnFault(response) {
+			response = &apiError{http.StatusBadGateway, response.Code, response.Message}
+		}
 	}
 	w.writeJSON(response.status, response)
 }

@@ -110,6 +110,9 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	if err := m.importIndexes(ctx, found); err != nil {
 		return err
 	}
+	for _, result := range found.unlisted {
+		m.reportResult(result)
+	}
 	var files errgroup.Group
 	files.SetLimit(fileConcurrency)
 	for _, path := range found.filePaths {

@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +19,8 @@ type inputs struct {
 	filePaths, indexPaths []string
 	// isOptional has the files that lie beside a store's content, such as a log. They may have no pair.
 	isOptional map[string]bool
+	// unlisted has a failure for each directory that was skipped.
+	unlisted []Result
 }
 
 func listInputs(fileSystem vfs.FS, paths []string) (found inputs, _ error) {
@@ -59,7 +63,11 @@ func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int, isOptional b
 		return nil
 	}
 	names, err := fileSystem.List(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) && isOptional && fileSystem.PathBase(path) == "lost+found" {
+		// Only root can list this directory of ext4, into which fsck may have moved segments. Any other could hold a store whose deletions count.
+		i.unlisted = append(i.unlisted, Result{Path: path, Outcome: Failed, Err: err})
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if store.IsIndexDirectory(names) {
