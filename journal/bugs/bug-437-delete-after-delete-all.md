@@ -22,3 +22,16 @@ after a takedown, and need a new format.
 ## How it ended
 
 The argument survived a [model review](../reviews/unavoidable-bugs.md), so the remainder is in [the limits](../../docs/limits.md). Its expected failure became `TestDeleteAllForgetsNoneOfManyReferences`.
+
+## An attempt with the floor
+
+The floor now drops tombstones, so keeping one for each reference no longer breaks the retention. A prototype did that: a tombstone of all references replaced no other tombstone, the tally
+preferred the reference's own, and the gateway ignored the filter.
+
+| Before the deletion of all references | A later deletion of that reference | Of an unknown one |
+|---|---|---|
+| Each of 100 references is deleted by itself | 204 | 404, all 100 |
+| A reference is live | **404** | Not reached |
+
+The second case failed three existing tests. The gateway cannot exclude it by deleting each reference first, since an upload can commit in between. So nodes would have to keep the replaced live records too, as evidence that no
+read, handover or import may use. Either variant changes which records an index holds, and, by reasoning, its digest would then never equal that of a node of d74b435e. That needs a format 4, so the prototype was dropped.
