@@ -3,8 +3,10 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -163,10 +165,21 @@ func (m *importer) importFile(ctx context.Context, path string, isOptional bool)
 			break
 		}
 	}
-	if _ = pairs.Wait(); pairCount == 0 && info.Size() > 0 && !isOptional {
+	if _ = pairs.Wait(); pairCount == 0 && !isOptional && !isErased(io.NewSectionReader(file, 0, info.Size())) {
 		return fmt.Errorf("it has no sliver pair of a cluster with %d shards and %d partitions", m.params.ShardCount, m.params.PartitionCount)
 	}
 	return readError
+}
+
+// isErased reports whether content has only zeros, as a file has once its node has erased every pair.
+func isErased(content io.Reader) bool {
+	buffer := make([]byte, 1<<20)
+	for {
+		count, err := content.Read(buffer)
+		if hasData := bytes.Count(buffer[:count], []byte{0}) < count; hasData || err != nil {
+			return !hasData && err == io.EOF
+		}
+	}
 }
 
 // finishPair combines the cluster's answer in result with what the indexes in the input say.
