@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/node/store"
@@ -21,9 +19,6 @@ import (
 const (
 	// maxQueuedErasureCount bounds the blobs of one partition that wait for RunErasures. The others are postponed.
 	maxQueuedErasureCount = 4 * wire.MaxPageRecords
-	// maxConfirmationWeight bounds the memory of the concurrent confirmations, and the records that wait for one peer. The weight of
-	// each is the number of its blobs or of its peers, whichever is greater.
-	maxConfirmationWeight = 4 * maxQueuedErasureCount
 	// erasureScanInterval separates two scans of the partitions' queues.
 	erasureScanInterval = 50 * time.Millisecond
 )
@@ -67,7 +62,7 @@ func (c *Collector) queueErasure(id blob.ID) {
 func (c *Collector) RunErasures(ctx context.Context, confirmErasures ErasureConfirmer) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	capacity := semaphore.NewWeighted(maxConfirmationWeight)
+	window := newConfirmationWindow()
 	for {
 		select {
 		case <-ctx.Done():
@@ -75,14 +70,14 @@ func (c *Collector) RunErasures(ctx context.Context, confirmErasures ErasureConf
 		case <-c.erasureSignal:
 		}
 		for partition := range c.schedules {
-			if ids := c.takeQueuedErasures(partition); len(ids) > 0 {
-				weight := int64(max(len(ids), min(len(c.GetRoles().View.Committee.Members), c.Params.ShardCount)))
-				if capacity.Acquire(ctx, weight) != nil {
+			if ids := c.takeQueuedErasures(partition, window.getLimit()); len(ids) > 0 {
+				weight := max(len(ids), min(len(c.GetRoles().View.Committee.Members), c.Params.ShardCount))
+				if !window.acquireWeight(ctx, weight) {
 					return
 				}
 				group.Go(func() {
-					defer capacity.Release(weight)
-					c.confirmQueuedErasures(ctx, partition, ids, confirmErasures)
+					startTime := time.Now()
+					window.releaseWeight(weight, startTime, c.confirmQueuedErasures(ctx, partition, ids, confirmErasures))
 				})
 			}
 		}
@@ -90,8 +85,8 @@ func (c *Collector) RunErasures(ctx context.Context, confirmErasures ErasureConf
 	}
 }
 
-// takeQueuedErasures returns nothing until Run has taken the previous result of partition.
-func (c *Collector) takeQueuedErasures(partition int) []blob.ID {
+// takeQueuedErasures returns up to maxCount blobs, and none until Run has taken the previous result of partition.
+func (c *Collector) takeQueuedErasures(partition, maxCount int) []blob.ID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	erasures := &c.schedules[partition].erasures
@@ -99,11 +94,18 @@ func (c *Collector) takeQueuedErasures(partition int) []blob.ID {
 		return nil
 	}
 	ids := slices.SortedFunc(maps.Keys(erasures.queuedIDs), blob.CompareIDs)
+	remainingIDs := erasures.queuedIDs
 	*erasures = erasureState{isConfirming: true}
+	if len(ids) > maxCount {
+		ids, erasures.queuedIDs = ids[:maxCount], remainingIDs
+		for _, id := range ids {
+			delete(remainingIDs, id)
+		}
+	}
 	return ids
 }
 
-func (c *Collector) confirmQueuedErasures(ctx context.Context, partition int, ids []blob.ID, confirmErasures ErasureConfirmer) {
+func (c *Collector) confirmQueuedErasures(ctx context.Context, partition int, ids []blob.ID, confirmErasures ErasureConfirmer) (isComplete bool) {
 	var confirmedDigests map[blob.ID]store.Digest
 	entries, err := c.Store.GetEntries(ids)
 	if err == nil {
@@ -123,6 +125,7 @@ func (c *Collector) confirmQueuedErasures(ctx context.Context, partition int, id
 	erasures.isConfirming, erasures.confirmedDigests = false, confirmedDigests
 	wait.SendSignal(c.wakeSignal)
 	wait.SendSignal(c.erasureSignal)
+	return len(confirmedDigests) == len(ids)
 }
 
 // collectConfirmedBlobs erases the confirmed pairs of partition. collectBlobs has paused for them when it queued them.
