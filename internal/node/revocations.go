@@ -94,7 +94,7 @@ func (s *service) handleListRevocations(_ context.Context, call *rpc.Call, reque
 		if page, isLoaded := s.getRevocations(partition, cursor); isLoaded && s.reconciler.IsFresh(partition) {
 			// The index may have dropped or lost the records of earlier epochs before that.
 			latest := s.config.Agent.GetCommittee()
-			page.MinEpoch = max(page.MinEpoch, latest.GetFloorEpoch(), latest.LossEpoch)
+			page.MinEpoch = max(page.MinEpoch, latest.GetFloorEpoch(), latest.GetIntactEpoch())
 			reply.Pages[partition], revocationCount = page, revocationCount+len(page.Revocations)
 		}
 	}

@@ -46,7 +46,7 @@ func (k *Keeper) checkBlob(ctx context.Context, id blob.ID) (isSettled bool) {
 	}
 	minEpoch, current := k.getFirstValidEpoch(entry), k.node.Agent.GetCommittee()
 	held, err := lease.ParseUnverified(sealed)
-	if err == nil && held.IsEquivalent(*record) && held.Epoch >= max(minEpoch, lease.GetLastGatewayRevocation(current), current.LossEpoch) &&
+	if err == nil && held.IsEquivalent(*record) && held.Epoch >= max(minEpoch, lease.GetLastGatewayRevocation(current), current.GetIntactEpoch()) &&
 		held.Epoch <= current.Epoch && current.Epoch-held.Epoch < minRenewalAge && held.Epoch >= current.GetFirstEpoch(renewalEraCount) {
 		return true
 	}

@@ -93,7 +93,7 @@ func (k *Keeper) isRenewalDue(partition int, current *committee.Committee) bool 
 	hash.Write([]byte(k.node.Self))
 	state := k.scans[partition]
 	return !time.Now().Before(state.nextScanTime) ||
-		max(lease.GetLastGatewayRevocation(current), current.LossEpoch, current.GetFirstEpoch(scanEraCount)) > state.epoch ||
+		max(lease.GetLastGatewayRevocation(current), current.GetIntactEpoch(), current.GetFirstEpoch(scanEraCount)) > state.epoch ||
 		areLeasesExpiring(current, state.epoch, (uint64(hash.Sum32())+uint64(partition))%scanEpochs)
 }
 

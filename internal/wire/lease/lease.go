@@ -6,7 +6,7 @@
 // revoke was valid wire.FreshnessWindow before the poll.
 //
 // A write after a loss may not find the leased record, and then has a first rank. So no page or table covers an epoch before
-// the committee's LossEpoch.
+// the committee's GetIntactEpoch, which also follows any loss that no controller recorded.
 package lease
 
 import (

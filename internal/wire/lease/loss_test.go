@@ -20,3 +20,14 @@ func TestTableRefusesALeaseFromBeforeTheLossEpoch(t *testing.T) {
 		require.Equal(t, expected, isValid, "epoch=%d", epoch)
 	}
 }
+
+func TestTableRefusesALeaseFromBeforeLossesWereRecorded(t *testing.T) {
+	current := newCommittee(10)
+	current.FirstTrackedEpoch = 8
+	var table Table
+	require.True(t, table.AddCopiedPage(current, time.Now(), Page{}))
+	for epoch, expected := range map[uint64]bool{7: false, 8: true} {
+		_, isValid := table.CheckLease(blob.ID{}, epoch)
+		require.Equal(t, expected, isValid, "epoch=%d", epoch)
+	}
+}

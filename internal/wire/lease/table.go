@@ -72,7 +72,7 @@ func (t *Table) mergeRevocations(current *committee.Committee, revocations []Rev
 		return false
 	}
 	previousMinEpoch := t.changes.minEpoch
-	t.changes.dropRevocations(max(GetWindowStart(current), current.LossEpoch))
+	t.changes.dropRevocations(max(GetWindowStart(current), current.GetIntactEpoch()))
 	for _, revocation := range revocations {
 		if t.epochs == nil {
 			t.epochs = map[uint64]uint64{}
