@@ -28,7 +28,7 @@ type clientConnection interface {
 	WaitForAcknowledgement(context.Context) error
 }
 
-func (r *request) getConnection() clientConnection { return r.RequestCtx().Conn().(clientConnection) }
+func (r *request) getConnection() clientConnection { return &r.client }
 
 // confirmCaller returns nil only if the client was still waiting during the call. A client that has abandoned its
 // request may have sent a later one, which the abandoned request must not undo. A change that confirms its caller
@@ -50,7 +50,7 @@ func (r *request) acceptsInterimResponses() bool {
 // startKeepAlive takes the time since when a proxy has waited for the response.
 func (r *request) startKeepAlive(ctx context.Context, startTime time.Time) (stop func()) {
 	if r.acceptsInterimResponses() || !usesPythonHTTPClient(r.Get("User-Agent")) {
-		return startKeepAlive(ctx, r.getConnection(), r.acceptsInterimResponses())
+		return startKeepAlive(ctx, &keepAliveClient{watchedClient: &r.client}, r.acceptsInterimResponses())
 	}
 	return startInterimResponses(ctx, r.getConnection(), startTime, func() {
 		r.Response().SetConnectionClose()

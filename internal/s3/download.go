@@ -78,7 +78,7 @@ func (s *downloader) openObject(
 	ctx context.Context, object readableObject, offset, length int64,
 ) (io.ReadCloser, error) {
 	if length == 0 {
-		return http.NoBody, s.gateways.checkBlobReadable(s.ctx, object.blobReader, object.BlobID)
+		return http.NoBody, s.gateways.checkBlobReadable(getRequest(ctx).clientContext, object.blobReader, object.BlobID)
 	} else if err := getRequest(ctx).reserveDownloadMemory(length); err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (s *downloader) openObject(
 		d.options = append(d.options, client.WithStreaming())
 	}
 	var err error
-	d.release, err = s.gateways.readSilence.runRequest(s.ctx, func(readContext context.Context) error {
+	d.release, err = s.gateways.readSilence.runRequest(getRequest(ctx).clientContext, func(readContext context.Context) error {
 		return d.openRemainder(readContext, object.fastClient)
 	})
 	if err != nil {

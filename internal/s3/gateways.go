@@ -84,7 +84,7 @@ func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	var isReused atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(connection httptrace.GotConnInfo) { isReused.Store(connection.Reused) }}
 	response, err := t.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
-	if err != nil && isReused.Load() {
+	if err != nil && isReused.Load() && !errors.Is(context.Cause(request.Context()), errClientGone) {
 		t.CloseIdleConnections()
 	} else if err == nil && t.recordDate != nil {
 		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
@@ -188,7 +188,9 @@ func (g *gateways) translateError(err error) error {
 	case refusal != nil && refusal.StatusCode == http.StatusRequestEntityTooLarge:
 		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
 	case refusal != nil && refusal.Code == "overloaded":
-		return s3err.GetAPIError(s3err.ErrSlowDown)
+		return errSlowDown
+	case errors.Is(err, context.Canceled): // The client has left, or the server has stopped.
+		return errClusterUnavailable
 	}
 	// The cause names internal addresses, so only the log gets it.
 	g.logger.Warn("a request to the gateway failed", "error", err)

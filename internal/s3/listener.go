@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/transport/presence"
 	"github.com/vanterra/gimbal/internal/transport/tcp"
 )
@@ -23,10 +24,37 @@ const (
 )
 
 func (b *backend) wrapListener(listener net.Listener) net.Listener {
+	listener = timeoutListener{limitedListener{listener, b.connections}}
 	if b.TLS != nil {
-		return presenceListener{tls.NewListener(timeoutListener{listener}, b.TLS)}
+		listener = tls.NewListener(listener, b.TLS)
 	}
-	return presenceListener{timeoutListener{listener}}
+	return presenceListener{listener}
+}
+
+// limitedListener yields the connections for which limit has room.
+type limitedListener struct {
+	net.Listener
+	limit *httpserver.ConnectionLimit
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		socket, isTCP := connection.(*net.TCPConn)
+		if !isTCP {
+			return connection, err
+		} else if limited := l.limit.AddConnection(socket); limited != nil {
+			return limited, nil
+		}
+	}
+}
+
+// getLimitedConnection returns the layer of an accepted connection that limitedListener has added.
+func getLimitedConnection(connection net.Conn) *httpserver.LimitedConn {
+	if limited, isLimited := connection.(*httpserver.LimitedConn); isLimited {
+		return limited
+	}
+	return getLimitedConnection(connection.(interface{ NetConn() net.Conn }).NetConn())
 }
 
 // presenceListener gives its connections the method that confirmCaller needs.

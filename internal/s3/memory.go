@@ -1,10 +1,10 @@
 package s3
 
 import (
+	"net/netip"
 	"sync/atomic"
 
-	"github.com/versity/versitygw/s3err"
-
+	"github.com/vanterra/gimbal/internal/base/fairbudget"
 	"github.com/vanterra/gimbal/internal/blob/frame"
 )
 
@@ -23,38 +23,59 @@ const (
 // memoryLimits bound everything whose number the clients choose.
 type memoryLimits struct {
 	connectionCount, handlerCount, relayCount int64
-	responseSize                              int64
+	responseSize, documentSize                int64
 }
 
-// divideMemory divides the runtime's soft limit. The shares add up to 1.2 times that, so the hard limit must be higher.
+// divideMemory divides the runtime's soft limit. The shares add up to 1.4 times that, so the hard limit must be higher.
 func divideMemory(heapSize int64) memoryLimits {
 	return memoryLimits{
 		connectionCount: min(max(heapSize/4/connectionMemorySize, 1), maxConnectionCount),
 		handlerCount:    min(max(heapSize/3/handlerMemorySize, 1), maxHandlerCount),
 		relayCount:      min(heapSize/8/(2*relayBufferSize), maxRelayCount),
 		responseSize:    heapSize / 2,
+		documentSize:    heapSize / 8,
 	}
 }
 
 // responseMemory is the memory of the responses that wait for their clients.
 type responseMemory struct {
-	limit    int64
+	shares   fairbudget.Budget[responseKey]
 	usedSize atomic.Int64
+}
+
+// responseKey gives the small responses of an address a share of their own, since it may be a proxy's.
+type responseKey struct {
+	clientKey netip.Addr
+	isSmall   bool
+}
+
+// reservation is a part of responseMemory.
+type reservation struct {
+	key  responseKey
+	size int64
 }
 
 // reserveMemory counts size until the response has been sent, or refuses the request. Only small responses get the last
 // eighth, so that paused viewers of videos do not shut out images.
 func (r *request) reserveMemory(size int64, isSmall bool) error {
-	limit := r.memory.limit
+	memory, key := &r.budgets.responses, responseKey{r.clientKey, isSmall}
+	limit := memory.shares.Capacity
 	if !isSmall {
 		limit -= limit / 8
 	}
-	if r.memory.usedSize.Add(size) > limit {
-		r.memory.usedSize.Add(-size)
-		return s3err.GetAPIError(s3err.ErrSlowDown)
+	if memory.usedSize.Add(size) > limit || !memory.shares.TryAcquire(key, size) {
+		memory.usedSize.Add(-size)
+		return errSlowDown
 	}
-	r.reservedSize += size
+	r.reservations = append(r.reservations, reservation{key, size})
 	return nil
+}
+
+func (r *request) releaseMemory() {
+	for _, reserved := range r.reservations {
+		r.budgets.responses.usedSize.Add(-reserved.size)
+		r.budgets.responses.shares.Release(reserved.key, reserved.size)
+	}
 }
 
 func (r *request) reserveDownloadMemory(length int64) error {

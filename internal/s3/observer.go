@@ -16,13 +16,19 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3log"
+	"golang.org/x/time/rate"
 )
+
+// maxSlowDownLineRate is in lines per second.
+const maxSlowDownLineRate = 10
 
 // observer logs and counts requests. It implements s3log.AuditLogger.
 type observer struct {
 	logger    *slog.Logger
 	logsReads bool
 	requests  *prometheus.CounterVec
+	// slowDownLines limits the lines of SlowDown, which would double the CPU time of a refusal.
+	slowDownLines *rate.Limiter
 }
 
 func (b *backend) newObserver() *observer {
@@ -38,7 +44,8 @@ func (b *backend) newObserver() *observer {
 	}
 	addGauge("gimbal_s3_unused_references", "Private references whose deletion is due.", b.collector.CountDueGarbage)
 	addGauge("gimbal_s3_outbox_entries", "Publications and withdrawals that the cluster may not have yet.", b.Catalog.CountEntries)
-	return &observer{logger: b.Logger, logsReads: b.LogsReads, requests: factory.NewCounterVec(prometheus.CounterOpts{
+	slowDownLines := rate.NewLimiter(maxSlowDownLineRate, maxSlowDownLineRate)
+	return &observer{logger: b.Logger, logsReads: b.LogsReads, slowDownLines: slowDownLines, requests: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "gimbal_s3_requests_total", Help: "Requests by operation and S3 error code, which is OK for a success.",
 	}, []string{"operation", "code"})}
 }
@@ -50,6 +57,12 @@ func (o *observer) Log(ctx fiber.Ctx, err error, body []byte, meta s3log.LogMeta
 		err = errSlashKey
 		r.finishResponse = func() { _ = r.sendError(errSlashKey) } // It only fills a buffer.
 	}
+	if r != nil && r.documentError != nil {
+		err = r.documentError
+		r.finishResponse = func() { _ = r.sendError(r.documentError) }
+	} else if r != nil && err != nil && errors.Is(context.Cause(r.clientContext), errClientGone) {
+		err = errClientGone
+	}
 	code, level := getErrorCode(err), slog.LevelInfo
 	if err != nil && getErrorResponse(err).StatusCode() >= http.StatusInternalServerError {
 		level = slog.LevelWarn
@@ -58,7 +71,7 @@ func (o *observer) Log(ctx fiber.Ctx, err error, body []byte, meta s3log.LogMeta
 		o.countRequest(meta.Action, err)
 	}
 	isRead := ctx.Method() == http.MethodGet || ctx.Method() == http.MethodHead || ctx.Method() == http.MethodOptions
-	if isRead && !o.logsReads && level == slog.LevelInfo {
+	if isRead && !o.logsReads && level == slog.LevelInfo || errors.Is(err, errSlowDown) && !o.slowDownLines.Allow() {
 		return
 	}
 	requestID, _ := utils.EnsureRequestIDs(ctx)

@@ -182,7 +182,7 @@ func (b *backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (outp
 			output.Body, err = b.downloader.openObject(ctx, object, s.offset, s.length)
 		} else if getErrorResponse(err).StatusCode() == http.StatusNotModified {
 			// A cache must not keep its copy of a blocked or deleted blob.
-			if err := b.gateways.checkBlobReadable(b.ctx, object.blobReader, object.BlobID); err != nil {
+			if err := b.gateways.checkBlobReadable(getRequest(ctx).clientContext, object.blobReader, object.BlobID); err != nil {
 				return err
 			}
 		}
@@ -200,7 +200,7 @@ func (b *backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (_ 
 	} else {
 		err = b.visitReadableObject(ctx, *input.Bucket, *input.Key, input.VersionId, func(current readableObject) error {
 			object = current.Object
-			return b.gateways.checkBlobReadable(b.ctx, current.blobReader, current.BlobID)
+			return b.gateways.checkBlobReadable(getRequest(ctx).clientContext, current.blobReader, current.BlobID)
 		})
 	}
 	if err != nil {

@@ -15,10 +15,10 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/metrics"
 	"github.com/versity/versitygw/s3api/utils"
-	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3log"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 )
 
@@ -33,6 +33,16 @@ var errHandlerPanicked = errors.New("the handler panicked")
 // request is the state of one request. Its strings, and those that versitygw passes, alias reused buffers.
 type request struct {
 	fiber.Ctx
+	admissionState
+	socket *httpserver.LimitedConn
+	client watchedClient
+	// clientContext ends once the client has left during the handler, or the response has been sent.
+	clientContext context.Context
+	cancel        context.CancelCauseFunc
+	// isBodyUnread is set for a request that is refused before versitygw's handlers.
+	isBodyUnread bool
+	// documentError is the refusal of an XML body, which versitygw would report as IncompleteBody.
+	documentError error
 	// arrival is set unless the request is a read or a preflight.
 	arrival catalog.Arrival
 	// receivedAt is the instance's time directly after arrival was issued.
@@ -48,9 +58,8 @@ type request struct {
 	servedObject *catalog.Object
 	// hostBucket is set for a virtual-hosted request.
 	hostBucket string
-	// reservedSize is the response's share of memory.
-	memory       *responseMemory
-	reservedSize int64
+	// reservations are the response's share of memory.
+	reservations []reservation
 	// finishResponse, if set, replaces the response that versitygw has built.
 	finishResponse func()
 	// isOutcomePending is set if the handler returns before its outcome is known.
@@ -92,7 +101,9 @@ func (r *request) Close() error {
 	if r.paddedConnection != nil {
 		writeFinalPadding(r.paddedConnection)
 	}
-	r.memory.usedSize.Add(-r.reservedSize)
+	r.cancel(nil)
+	r.releaseMemory()
+	r.releaseConnection()
 	r.activeCount.Add(-1)
 	if r.afterResponse != nil {
 		r.afterResponse()
@@ -102,7 +113,17 @@ func (r *request) Close() error {
 
 // handleRequest runs around versitygw's handlers, for every request.
 func (b *backend) handleRequest(ctx fiber.Ctx) error {
-	r := &request{Ctx: ctx, activeCount: &b.activeRequestCount, memory: &b.responseMemory}
+	connection := ctx.RequestCtx().Conn()
+	socket := getLimitedConnection(connection)
+	if !socket.MarkBusy() {
+		return nil // The connection has been evicted.
+	}
+	r := &request{
+		Ctx: ctx, activeCount: &b.activeRequestCount, socket: socket,
+		admissionState: admissionState{budgets: b.budgets, clientKey: getClientKey(connection)},
+		client:         watchedClient{clientConnection: connection.(clientConnection), hasReceivedClose: socket.HasReceivedClose},
+	}
+	r.clientContext, r.cancel = context.WithCancelCause(b.ctx)
 	r.activeCount.Add(1)
 	ctx.Locals(requestKey{}, r)
 	// fasthttp keeps the end of a response in its buffer while a pipelined request waits, unless the handler has set a
@@ -120,14 +141,17 @@ func (b *backend) handleRequest(ctx fiber.Ctx) error {
 	err := b.routeRequest(r)
 	hasReturned = true
 	b.finishHeaders(r)
-	if response, connection := ctx.Response(), ctx.RequestCtx().Conn(); !r.isRead() && response.StatusCode() >= http.StatusBadRequest {
+	if ctx.Response().StatusCode() == http.StatusServiceUnavailable {
+		b.finishRefusal(r)
+	}
+	if response := ctx.Response(); !r.isRead() && response.StatusCode() >= http.StatusBadRequest {
 		r.afterResponse = func() {
 			if response.ConnectionClose() { // versitygw sets it after this handler, if over 256 KiB of the body are unread.
 				drainConnection(connection)
 			}
 		}
 	}
-	if b.isStopping.Load() {
+	if b.isStopping.Load() || socket.IsRefused() {
 		ctx.Response().SetConnectionClose()
 	}
 	return err
@@ -145,10 +169,12 @@ func (b *backend) routeRequest(r *request) error {
 	if r.isHealthCheck() {
 		return r.SendStatus(http.StatusOK)
 	}
-	if !b.handlers.TryAcquire(1) {
-		return b.refuseRequest(r, s3err.GetAPIError(s3err.ErrSlowDown))
+	defer r.releaseHandlerShares()
+	if err := r.admitRequest(); err != nil {
+		return b.refuseRequest(r, err)
 	}
-	defer b.handlers.Release(1)
+	r.client.startWatching(r.cancel)
+	defer r.client.stopWatching()
 	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
 		return b.refuseRequest(r, err)
 	}
@@ -167,15 +193,32 @@ func (b *backend) routeRequest(r *request) error {
 	if err := b.waitForWriteAuthentication(r); err != nil {
 		return b.refuseRequest(r, err)
 	}
+	if r.isForm() {
+		r.suspendForm()
+	} else if key, isChecked := b.findWriterKey(r); isChecked {
+		if err := r.admitOwner(key.account.Access); err != nil {
+			return b.refuseRequest(r, err)
+		}
+	}
 	r.requireFinalChunk()
+	r.limitDocument()
 	err := r.Next()
-	if r.finishResponse != nil {
+	if r.client.stopWatching(); r.finishResponse != nil {
 		r.finishResponse()
 	}
 	return err
 }
 
+// findWriterKey returns the last check of the access key that a write claims.
+func (b *backend) findWriterKey(r *request) (_ checkedKey, isChecked bool) {
+	if r.isRead() || r.Method() == http.MethodOptions {
+		return checkedKey{}, false
+	}
+	return b.accounts.findCheckedKey(r.getClaimedAccessKey(), 0)
+}
+
 func (b *backend) refuseRequest(r *request, err error) error {
+	r.isBodyUnread = true
 	b.observer.Log(r.Ctx, err, nil, s3log.LogMeta{Action: metrics.ActionUndetected})
 	b.allowOriginOfRefusal(r, getErrorResponse(err).StatusCode())
 	return r.sendError(err)

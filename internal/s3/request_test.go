@@ -2,6 +2,7 @@ package s3
 
 import (
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,16 +12,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"github.com/versity/versitygw/metrics"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 )
 
 func TestRecoveredPanicIsCountedAsAnInternalError(t *testing.T) {
-	b := &backend{Config: Config{Logger: slog.New(slog.DiscardHandler)}, handlers: semaphore.NewWeighted(1)}
+	b := &backend{
+		Config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(),
+		budgets: newBudgets(divideMemory(1 << 30)), connections: httpserver.NewConnectionLimit(16),
+	}
 	b.observer = b.newObserver()
 	app := fiber.New()
 	app.Use(recover.New(), b.handleRequest, func(fiber.Ctx) error { panic("injected") })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() { _ = app.Listener(b.wrapListener(listener), fiber.ListenConfig{DisableStartupMessage: true}) }()
 	for path, expectedStatus := range map[string]int{"/_healthz": http.StatusOK, "/bucket": http.StatusInternalServerError} {
-		response, err := app.Test(httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil), fiber.TestConfig{})
+		response, err := http.Get("http://" + listener.Addr().String() + path)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expectedStatus, response.StatusCode)

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/gateway/httpserver"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
 	"github.com/vanterra/gimbal/internal/s3/restore"
@@ -68,21 +70,21 @@ type backend struct {
 	Config
 
 	// ctx outlives requests, whose contexts fasthttp reuses. It ends after the server has stopped.
-	ctx        context.Context
-	gateways   *gateways
-	accounts   *accounts
-	spool      *spool
-	downloader *downloader
-	committer  *committer
-	completer  *completer
-	migrator   *refsync.Migrator
-	collector  *refsync.Collector
-	observer   *observer
-	// handlers limits the requests in their handler. activeRequestCount also includes those that send their response.
-	handlers           *semaphore.Weighted
+	ctx         context.Context
+	gateways    *gateways
+	accounts    *accounts
+	spool       *spool
+	downloader  *downloader
+	committer   *committer
+	completer   *completer
+	migrator    *refsync.Migrator
+	collector   *refsync.Collector
+	observer    *observer
+	budgets     *budgets
+	connections *httpserver.ConnectionLimit
+	// activeRequestCount includes the requests that send their response.
 	activeRequestCount atomic.Int64
 	publicListings     *semaphore.Weighted
-	responseMemory     responseMemory
 	writeQueue         writeQueue
 	isStopping         atomic.Bool
 	// chunkWorkers limits the goroutines of visitTargets beyond the first of each request.
@@ -93,8 +95,8 @@ type backend struct {
 // newBackend connects the parts of a backend, which work until ctx ends.
 func newBackend(ctx context.Context, config Config, cluster *gateways, limits memoryLimits) *backend {
 	b := &backend{
-		Config: config, ctx: ctx, gateways: cluster, responseMemory: responseMemory{limit: limits.responseSize},
-		handlers: semaphore.NewWeighted(limits.handlerCount), chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount),
+		Config: config, ctx: ctx, gateways: cluster, budgets: newBudgets(limits),
+		connections: httpserver.NewConnectionLimit(int(limits.connectionCount)), chunkWorkers: semaphore.NewWeighted(maxChunkWorkerCount),
 		accounts: &accounts{
 			ctx: ctx, catalog: config.Catalog, gateways: cluster, silence: newSilenceDetector(config.Gateway, keyCheckProbeTimeout),
 		},
@@ -133,6 +135,9 @@ func (b *backend) startTasks() {
 // Serve answers requests and deletes unused references until ctx ends, and then finishes the requests in progress,
 // unless the cause is restore.ErrOutdated.
 func Serve(ctx context.Context, config Config) error {
+	if _, _, err := net.SplitHostPort(config.Listen); err != nil { // versitygw would take a path for a Unix socket.
+		return fmt.Errorf("--listen: %w", err)
+	}
 	if isBackup, err := config.Catalog.IsBackup(ctx); isBackup {
 		return errors.New(`the catalog is a backup: run "gimbal-s3 finish-restore" first`)
 	} else if err != nil {
@@ -155,7 +160,8 @@ func Serve(ctx context.Context, config Config) error {
 	isListening := make(chan struct{})
 	server, err := s3api.New(b, root, region, b.accounts, b.observer, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
-		s3api.WithConcurrencyLimiter(int(limits.connectionCount), maxConnectionCount),
+		// These limits answer without Retry-After. b.connections keeps below them, also while evicted connections end.
+		s3api.WithConcurrencyLimiter(2*maxConnectionCount, 2*maxConnectionCount),
 		s3api.WithMiddleware("/", b.handleRequest), s3api.WithMiddleware("/", b.requireVerifiedCatalog),
 		s3api.WithWrapListener(b.wrapListener),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {

@@ -134,6 +134,13 @@ func (s *spool) storeBody(
 	if content.size > s.maxObjectSize {
 		return digest, id, s3err.GetEntityTooLargeErr(content.size, s.maxObjectSize)
 	}
+	r := getRequest(ctx)
+	if r.isSuspended {
+		if err := r.admitForm(getAccount(ctx).Access); err != nil {
+			r.isBodyUnread = true
+			return digest, id, err
+		}
+	}
 	var file *spoolFile
 	var memory []byte
 	source := io.LimitReader(content, content.size+1)
@@ -167,18 +174,18 @@ func (s *spool) storeBody(
 		return digest, id, err
 	} else if digest.Size > content.size {
 		return digest, id, s3err.GetEntityTooLargeErr(digest.Size, content.size)
-	} else if digest.Size < content.size && getRequest(ctx).Method() != http.MethodPost {
+	} else if digest.Size < content.size && r.Method() != http.MethodPost {
 		return digest, id, errIncompleteBody
 	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
 		return digest, id, err
 	}
-	defer getRequest(ctx).startKeepAlive(s.ctx, time.Now())()
+	defer r.startKeepAlive(s.ctx, time.Now())()
 	cluster := s.gateways.getCallerClient(ctx)
 	var certificate *client.Certificate
 	if file == nil {
-		certificate, err = cluster.PutBytes(s.ctx, memory, options...)
+		certificate, err = cluster.PutBytes(r.clientContext, memory, options...)
 	} else {
-		certificate, err = cluster.PutWithID(s.ctx, file.id, io.NewSectionReader(file, 0, file.size), options...)
+		certificate, err = cluster.PutWithID(r.clientContext, file.id, io.NewSectionReader(file, 0, file.size), options...)
 	}
 	if err != nil {
 		return digest, id, s.gateways.translateError(err)

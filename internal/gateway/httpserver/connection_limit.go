@@ -2,25 +2,31 @@ package httpserver
 
 import (
 	"net"
+	"sync"
 
 	"github.com/vanterra/gimbal/internal/transport/tcp"
 )
 
 // ConnectionLimit bounds the connections of another HTTP/1 server by the rules of a Server.
-type ConnectionLimit struct{ set *connectionSet }
-
-// NewConnectionLimit returns a limit of maxCount connections.
-func NewConnectionLimit(maxCount int) ConnectionLimit {
-	return ConnectionLimit{newConnectionSet(func() int { return maxCount }, nil)}
+type ConnectionLimit struct {
+	set *connectionSet
+	// acceptMutex allows several listeners.
+	acceptMutex sync.Mutex
 }
 
-// AddConnection may evict idle connections. It closes socket and returns nil if there is no room even for a refusal. Only the
-// accepting goroutine calls it.
-func (l ConnectionLimit) AddConnection(socket *net.TCPConn) *LimitedConn {
+// NewConnectionLimit returns a limit of maxCount connections.
+func NewConnectionLimit(maxCount int) *ConnectionLimit {
+	return &ConnectionLimit{set: newConnectionSet(func() int { return maxCount }, nil)}
+}
+
+// AddConnection may evict idle connections. It closes socket and returns nil if there is no room even for a refusal.
+func (l *ConnectionLimit) AddConnection(socket *net.TCPConn) *LimitedConn {
 	wrapped, err := tcp.WrapConn(socket)
 	if err != nil {
 		return nil
 	}
+	l.acceptMutex.Lock()
+	defer l.acceptMutex.Unlock()
 	if c := l.set.addConnection(wrapped); c != nil {
 		return &LimitedConn{socket, c}
 	}

@@ -22,8 +22,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 // With smallHeapMiB, gimbal-s3 has fewer than excessUploadCount handlers, and 256 connections.
@@ -55,7 +53,6 @@ func (s *s3Server) requireAnonymousReads(t *testing.T) {
 
 func TestS3ServesReadsBesideSlowUploads(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7720)
 	_, server, b := startS3BehindLink(t, []byte("content"), false)
 	server.restartWithHeapSize(t, smallHeapMiB)
 	for index := range excessUploadCount {
@@ -71,7 +68,6 @@ func TestS3ServesReadsBesideSlowUploads(t *testing.T) {
 
 func TestS3ServesReadsBesideUploadsThatTheClusterRefuses(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7720)
 	link, server, b := startS3BehindLink(t, []byte("content"), false)
 	server.restartWithHeapSize(t, smallHeapMiB)
 	var isOutageOver atomic.Bool
@@ -93,7 +89,6 @@ func TestS3ServesReadsBesideUploadsThatTheClusterRefuses(t *testing.T) {
 
 func TestS3AcceptsANewClientBesideIdleConnections(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7721)
 	_, server, _ := startS3BehindLink(t, []byte("content"), false)
 	server.restartWithHeapSize(t, smallHeapMiB)
 	for idleCount := range 300 {
@@ -108,7 +103,6 @@ func TestS3AcceptsANewClientBesideIdleConnections(t *testing.T) {
 // The pause stands for a queue that outlasts the clients' timeout. Serving such reads keeps that queue from shrinking.
 func TestS3DropsReadsWhoseClientsHaveLeft(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7722)
 	const abandonedCount = 50
 	link, server, _ := startS3BehindLink(t, []byte("content"), false)
 	var gatewayReadCount atomic.Int32
@@ -130,7 +124,6 @@ func TestS3DropsReadsWhoseClientsHaveLeft(t *testing.T) {
 
 func TestS3RefusesOversizedPartListsWithinItsMemoryLimit(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7723)
 	// The heap is two thirds of the container.
 	const containerMiB, requestCount = 192, 12
 	_, server, b := startS3BehindLink(t, []byte("content"), false)
