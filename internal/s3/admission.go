@@ -24,9 +24,15 @@ const (
 	shareRatio = 7
 	// requestsPerCore small requests keep a core busy for under 200 ms.
 	requestsPerCore = 64
+	// surplusPerCore more are admitted after each probe that waits for no long run queue.
+	surplusPerCore                          = 4
+	idleProbeInterval, maxIdleProbeDuration = time.Millisecond, 3 * time.Millisecond
 )
 
 var errSlowDown = s3err.GetAPIError(s3err.ErrSlowDown)
+
+// slowDownFormat takes the two IDs of a request. The XML encoder would add a tenth to the CPU time of a refusal.
+var slowDownFormat = string(errSlowDown.XMLBody("%s", "%s"))
 
 // budgets bound the requests of an instance. A request takes them in the order of the fields, so waiters form no cycle.
 type budgets struct {
@@ -54,8 +60,19 @@ func newBudgets(limits memoryLimits) *budgets {
 	}
 	b.ownerWrites.Capacity, b.ownerWrites.ShareRatio = limits.handlerCount, shareRatio
 	b.responses.shares.Capacity, b.responses.shares.ShareRatio = limits.responseSize, shareRatio
-	b.readCores.WaitForSurplus = runtime.Gosched // It returns after the goroutines that were runnable.
+	b.readCores.WaitForSurplus = waitForIdleCore
 	return b
+}
+
+// waitForIdleCore returns how many more requests the cores can take. It sleeps, because the runtime polls the network only every
+// 10 ms while any goroutine is runnable.
+func waitForIdleCore() (requestCount int) {
+	startTime := time.Now()
+	time.Sleep(idleProbeInterval)
+	if runtime.Gosched(); time.Since(startTime) > maxIdleProbeDuration {
+		return 1
+	}
+	return surplusPerCore * runtime.GOMAXPROCS(0)
 }
 
 // admissionState is what a request holds of the budgets.

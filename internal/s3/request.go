@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -227,7 +228,11 @@ func (b *backend) refuseRequest(r *request, err error) error {
 func (r *request) sendError(err error) error {
 	response := getErrorResponse(err)
 	r.Set("Content-Type", fiber.MIMEApplicationXML)
-	return r.Status(response.StatusCode()).Send(response.XMLBody(utils.EnsureRequestIDs(r.Ctx)))
+	requestID, hostID := utils.EnsureRequestIDs(r.Ctx)
+	if r.Status(response.StatusCode()); errors.Is(err, errSlowDown) {
+		return r.Send(fmt.Appendf(nil, slowDownFormat, requestID, hostID))
+	}
+	return r.Send(response.XMLBody(requestID, hostID))
 }
 
 // getAccount returns the authenticated caller, or the zero account.

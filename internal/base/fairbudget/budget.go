@@ -13,8 +13,8 @@ type Budget[Key comparable] struct {
 	Capacity int64
 	// ShareRatio is 1 if unset.
 	ShareRatio int64
-	// WaitForSurplus, unless nil, is called repeatedly while there are waiters. Each return admits one beyond the limits.
-	WaitForSurplus func()
+	// WaitForSurplus, unless nil, is called repeatedly while there are waiters. It returns how many to admit beyond the limits.
+	WaitForSurplus func() (waiterCount int)
 
 	mutex             sync.Mutex
 	totalSize         int64
@@ -90,11 +90,12 @@ func (b *Budget[Key]) Release(key Key, size int64) {
 
 func (b *Budget[Key]) grantSurplus() {
 	for isGranting := true; isGranting; {
-		b.WaitForSurplus()
+		waiterCount := b.WaitForSurplus()
 		b.mutex.Lock()
-		if isGranting = b.waitingKeys.Len() > 0; isGranting {
+		for ; waiterCount > 0 && b.waitingKeys.Len() > 0; waiterCount-- {
 			b.grantWaiter(b.waitingKeys.Front().Value.(*queue[Key]))
 		}
+		isGranting = b.waitingKeys.Len() > 0
 		b.isGrantingSurplus = isGranting
 		b.mutex.Unlock()
 	}

@@ -65,15 +65,15 @@ func TestCancelledWaiterUnblocksASmallerOne(t *testing.T) {
 	})
 }
 
-func TestEachSurplusAdmitsOneWaiter(t *testing.T) {
+func TestSurplusAdmitsWaitersBeyondTheCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		surplus := make(chan struct{})
+		surplus := make(chan int)
 		defer close(surplus)
-		admitted := startWaiters(t.Context(), &Budget[string]{WaitForSurplus: func() { <-surplus }}, 1, "first", "second")
-		for expectedCount := range 3 {
-			require.Len(t, admitted, expectedCount)
-			surplus <- struct{}{}
+		admitted := startWaiters(t.Context(), &Budget[string]{WaitForSurplus: func() int { return <-surplus }}, 1, "a", "b", "c")
+		for _, step := range []struct{ surplus, expectedCount int }{{0, 0}, {2, 2}, {2, 3}} {
+			surplus <- step.surplus
 			synctest.Wait()
+			require.Len(t, admitted, step.expectedCount)
 		}
 	})
 }
