@@ -38,13 +38,15 @@ var slowDownFormat = string(errSlowDown.XMLBody("%s", "%s"))
 type budgets struct {
 	// requests counts those that keep their connection from being evicted.
 	requests fairbudget.Budget[netip.Addr]
-	// readCores bounds the run queue, and is exceeded while that is short. So reads that wait for a gateway delay no others.
-	readCores fairbudget.Budget[netip.Addr]
+	// readCores and writeCores bound the run queue, and are exceeded while that is short. So requests that wait for a gateway or
+	// their client delay no others. A large upload, like a download's body, only shares the cores.
+	readCores, writeCores fairbudget.Budget[netip.Addr]
 	// reads and writes count handlers. They are separate, because a client or an outage can make a write last for minutes.
 	reads, writes fairbudget.Budget[netip.Addr]
 	ownerWrites   fairbudget.Budget[string]
 	// documents counts the bytes of decoded XML bodies.
 	documents fairbudget.Budget[netip.Addr]
+	// responses counts the bytes of those that wait for their clients.
 	responses responseMemory
 	// refusals only paces refusals. The gateways decide when a fetch may start.
 	refusals *admission.Limiter
@@ -52,15 +54,16 @@ type budgets struct {
 
 func newBudgets(limits memoryLimits) *budgets {
 	b := &budgets{refusals: admission.New(0, nil)}
+	coreCapacity := int64(requestsPerCore * runtime.GOMAXPROCS(0))
 	for budget, capacity := range map[*fairbudget.Budget[netip.Addr]]int64{
-		&b.requests: limits.connectionCount, &b.readCores: int64(requestsPerCore * runtime.GOMAXPROCS(0)),
+		&b.requests: limits.connectionCount, &b.readCores: coreCapacity, &b.writeCores: coreCapacity,
 		&b.reads: limits.handlerCount, &b.writes: limits.handlerCount, &b.documents: limits.documentSize,
+		&b.responses.small: limits.responseSize, &b.responses.large: limits.responseSize - limits.responseSize/8,
 	} {
 		budget.Capacity, budget.ShareRatio = capacity, shareRatio
 	}
 	b.ownerWrites.Capacity, b.ownerWrites.ShareRatio = limits.handlerCount, shareRatio
-	b.responses.shares.Capacity, b.responses.shares.ShareRatio = limits.responseSize, shareRatio
-	b.readCores.WaitForSurplus = waitForIdleCore
+	b.readCores.WaitForSurplus, b.writeCores.WaitForSurplus = waitForIdleCore, waitForIdleCore
 	return b
 }
 
@@ -129,10 +132,15 @@ func (r *request) admitRequest() (err error) {
 	if r.hasRequestShare = !r.socket.IsRefused() && b.requests.TryAcquire(r.clientKey, 1); !r.hasRequestShare {
 		return errSlowDown
 	}
-	if !r.isRead() && r.Method() != http.MethodOptions {
-		err = acquireShare(r, &b.writes, r.clientKey, r.getWriteWeight())
-	} else if err = acquireShare(r, &b.readCores, r.clientKey, 1); err == nil {
-		err = acquireShare(r, &b.reads, r.clientKey, 1)
+	cores, handlers := &b.readCores, &b.reads
+	if r.isWrite() {
+		cores, handlers = &b.writeCores, &b.writes
+	}
+	if !r.isWrite() || r.Request().Header.ContentLength() <= maxMemoryBodySize {
+		err = acquireShare(r, cores, r.clientKey, 1)
+	}
+	if err == nil {
+		err = acquireShare(r, handlers, r.clientKey, r.getHandlerWeight())
 	}
 	if err == nil && r.client.hasLeft() {
 		return errClientGone
@@ -146,8 +154,8 @@ func (r *request) admitOwner(owner string) error {
 	return acquireShare(r, &r.budgets.ownerWrites, owner, 1)
 }
 
-// getWriteWeight returns the number of handlers whose memory r takes until its body is decoded.
-func (r *request) getWriteWeight() int64 {
+// getHandlerWeight returns the number of handlers whose memory r takes until its body is decoded.
+func (r *request) getHandlerWeight() int64 {
 	if !r.hasDocument() {
 		return 1
 	}

@@ -60,11 +60,11 @@ func (c *watchedClient) startWatching(cancel context.CancelCauseFunc) {
 	c.timer = time.AfterFunc(clientPollInterval, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.timer == nil {
-			return
-		} else if c.probeClose() {
+		switch {
+		case c.timer == nil:
+		case c.probeClose():
 			cancel(errClientGone)
-		} else {
+		default:
 			c.timer.Reset(clientPollInterval)
 		}
 	})

@@ -37,44 +37,39 @@ func divideMemory(heapSize int64) memoryLimits {
 	}
 }
 
-// responseMemory is the memory of the responses that wait for their clients.
+// responseMemory is the memory of the responses that wait for their clients. Each kind counts against its own shares, since an
+// address may be a proxy's. The capacity of a kind also limits usedSize, their sum.
 type responseMemory struct {
-	shares   fairbudget.Budget[responseKey]
-	usedSize atomic.Int64
-}
-
-// responseKey gives the small responses of an address a share of their own, since it may be a proxy's.
-type responseKey struct {
-	clientKey netip.Addr
-	isSmall   bool
+	small, large fairbudget.Budget[netip.Addr]
+	usedSize     atomic.Int64
 }
 
 // reservation is a part of responseMemory.
 type reservation struct {
-	key  responseKey
-	size int64
+	shares *fairbudget.Budget[netip.Addr]
+	size   int64
 }
 
 // reserveMemory counts size until the response has been sent, or refuses the request. Only small responses get the last
 // eighth, so that paused viewers of videos do not shut out images.
 func (r *request) reserveMemory(size int64, isSmall bool) error {
-	memory, key := &r.budgets.responses, responseKey{r.clientKey, isSmall}
-	limit := memory.shares.Capacity
-	if !isSmall {
-		limit -= limit / 8
+	memory := &r.budgets.responses
+	shares := &memory.large
+	if isSmall {
+		shares = &memory.small
 	}
-	if memory.usedSize.Add(size) > limit || !memory.shares.TryAcquire(key, size) {
+	if memory.usedSize.Add(size) > shares.Capacity || !shares.TryAcquire(r.clientKey, size) {
 		memory.usedSize.Add(-size)
 		return errSlowDown
 	}
-	r.reservations = append(r.reservations, reservation{key, size})
+	r.reservations = append(r.reservations, reservation{shares, size})
 	return nil
 }
 
 func (r *request) releaseMemory() {
 	for _, reserved := range r.reservations {
 		r.budgets.responses.usedSize.Add(-reserved.size)
-		r.budgets.responses.shares.Release(reserved.key, reserved.size)
+		reserved.shares.Release(r.clientKey, reserved.size)
 	}
 }
 

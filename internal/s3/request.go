@@ -86,6 +86,8 @@ func (r *request) getID() string {
 
 func (r *request) isRead() bool { return r.Method() == http.MethodGet || r.Method() == http.MethodHead }
 
+func (r *request) isWrite() bool { return !r.isRead() && r.Method() != http.MethodOptions }
+
 func (r *request) isHealthCheck() bool {
 	return r.isRead() && strings.TrimSuffix(r.getOriginalPath(), "/") == "/_healthz"
 }
@@ -179,7 +181,7 @@ func (b *backend) routeRequest(r *request) error {
 	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
 		return b.refuseRequest(r, err)
 	}
-	if !r.isRead() && r.Method() != http.MethodOptions {
+	if r.isWrite() {
 		if r.isQueued() {
 			r.queued = b.writeQueue.addWrite(r.Path())
 			defer r.queued.leaveQueue()
@@ -212,7 +214,7 @@ func (b *backend) routeRequest(r *request) error {
 
 // findWriterKey returns the last check of the access key that a write claims.
 func (b *backend) findWriterKey(r *request) (_ checkedKey, isChecked bool) {
-	if r.isRead() || r.Method() == http.MethodOptions {
+	if !r.isWrite() {
 		return checkedKey{}, false
 	}
 	return b.accounts.findCheckedKey(r.getClaimedAccessKey(), 0)

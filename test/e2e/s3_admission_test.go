@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +10,8 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,6 +25,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
 // With smallHeapMiB, gimbal-s3 has fewer than excessUploadCount handlers, and 256 connections.
@@ -43,6 +48,24 @@ func (s *s3Server) sendOnNewConnection(t *testing.T, request string) net.Conn {
 	return connection
 }
 
+// formatPresignedUpload returns a PutObject of declaredSize bytes that ends after sentSize of them.
+func (b s3Bucket) formatPresignedUpload(t *testing.T, key string, declaredSize, sentSize int) string {
+	presigned, err := s3.NewPresignClient(b.Client).PresignPutObject(b.ctx, &s3.PutObjectInput{Bucket: b.name, Key: &key})
+	require.NoError(t, err)
+	target, err := url.Parse(presigned.URL)
+	require.NoError(t, err)
+	return fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s",
+		target.RequestURI(), target.Host, declaredSize, make([]byte, sentSize))
+}
+
+func readRawResponse(t *testing.T, connection net.Conn) *http.Response {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	return response
+}
+
 // requireAnonymousReads reads /bucket/key for 3 s.
 func (s *s3Server) requireAnonymousReads(t *testing.T) {
 	for range 30 {
@@ -56,12 +79,7 @@ func TestS3ServesReadsBesideSlowUploads(t *testing.T) {
 	_, server, b := startS3BehindLink(t, []byte("content"), false)
 	server.restartWithHeapSize(t, smallHeapMiB)
 	for index := range excessUploadCount {
-		presigned, err := s3.NewPresignClient(b.Client).PresignPutObject(b.ctx, &s3.PutObjectInput{Bucket: b.name, Key: new(strconv.Itoa(index))})
-		require.NoError(t, err)
-		target, err := url.Parse(presigned.URL)
-		require.NoError(t, err)
-		server.sendOnNewConnection(t, fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 100000\r\n\r\n%s",
-			target.RequestURI(), target.Host, make([]byte, 50_000)))
+		server.sendOnNewConnection(t, b.formatPresignedUpload(t, strconv.Itoa(index), 100_000, 50_000))
 	}
 	server.requireAnonymousReads(t)
 }
@@ -148,4 +166,111 @@ func TestS3RefusesOversizedPartListsWithinItsMemoryLimit(t *testing.T) {
 	peakKiB, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 	require.NoError(t, err)
 	require.LessOrEqual(t, peakKiB>>10, containerMiB, "the peak memory in MiB")
+}
+
+func TestS3LimitsTheElementsOfAList(t *testing.T) {
+	t.Parallel()
+	_, _, b := startS3BehindLink(t, []byte("content"), false)
+	_, err := b.DeleteObjects(b.ctx, &s3.DeleteObjectsInput{Bucket: b.name, Delete: &types.Delete{
+		Objects: slices.Repeat([]types.ObjectIdentifier{{Key: new("k")}}, 60_000),
+	}})
+	require.ErrorContains(t, err, "MalformedXML: The XML has over 100000 elements.")
+
+	upload, err := b.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("parts")})
+	require.NoError(t, err)
+	parts := make([]types.CompletedPart, 10_000)
+	for index := range parts {
+		parts[index] = types.CompletedPart{PartNumber: new(int32(index + 1)), ETag: new(`"` + strings.Repeat("0", 32) + `"`), ChecksumCRC32: new("AAAAAA==")}
+	}
+	_, err = b.CompleteMultipartUpload(b.ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: b.name, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	require.ErrorContains(t, err, "InvalidPart:", "the longest valid list reaches the check of its parts")
+}
+
+// The forms exceed the handlers, and then the connections.
+func TestS3ServesOthersBesideUnfinishedAnonymousForms(t *testing.T) {
+	t.Parallel()
+	_, server, b := startS3BehindLink(t, []byte("content"), false)
+	server.restartWithHeapSize(t, smallHeapMiB)
+	form := "POST /bucket HTTP/1.1\r\nHost: localhost\r\nContent-Type: multipart/form-data; boundary=b\r\nContent-Length: 100000\r\n\r\n" +
+		"--b\r\nContent-Disposition: form-data; name=\"key\"\r\n\r\n" + strings.Repeat("k", 10_000)
+	for range 300 {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(server.url, "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		_, _ = io.WriteString(connection, form) // The server closes a connection for which it has no room.
+		time.Sleep(5 * time.Millisecond)
+	}
+	// The forms would time out after a minute.
+	require.Eventually(t, func() bool { return b.putObject("other", []byte("other")) == nil }, 40*time.Second, 100*time.Millisecond)
+}
+
+func TestS3RefusesExcessUploadsOfAnOwnerAndAdmitsAnother(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("the second client needs the address 127.0.0.2")
+	}
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	heavy, light := createS3Bucket(t, s.server.url, s.alice, "heavy", "private"), createS3Bucket(t, s.server.url, s.bob, "light", "private")
+	s.server.restartWithHeapSize(t, smallHeapMiB)
+	refusals := make(chan *http.Response, excessUploadCount)
+	for index := range excessUploadCount {
+		connection := s.server.sendOnNewConnection(t, heavy.formatPresignedUpload(t, strconv.Itoa(index), 100_000, 50_000))
+		go func() {
+			response, _ := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // The test closes the connection.
+			refusals <- response
+		}()
+	}
+	for range excessUploadCount / 2 {
+		refusal := <-refusals
+		require.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
+		require.Equal(t, "1", refusal.Header.Get("Retry-After"))
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	connection, err := dialer.Dial("tcp", strings.TrimPrefix(s.server.url, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, light.formatPresignedUpload(t, "key", 10, 10))
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, readRawResponse(t, connection).StatusCode) //nolint:bodyclose // It is closed.
+}
+
+func TestS3EndsAnUploadWhoseClientHasLeft(t *testing.T) {
+	t.Parallel()
+	link, server, b := startS3BehindLink(t, []byte("content"), false)
+	hasArrived, hasEnded := make(chan struct{}), make(chan struct{})
+	var isFirst sync.Once
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut || r.ContentLength != 10 {
+			link.gateway.ServeHTTP(w, r)
+			return
+		}
+		isFirst.Do(func() {
+			_, _ = io.Copy(io.Discard, r.Body) // Only then does net/http notice a close.
+			close(hasArrived)
+			<-r.Context().Done()
+			close(hasEnded)
+		})
+		writeUnavailable(w)
+	})
+	connection := server.sendOnNewConnection(t, b.formatPresignedUpload(t, "abandoned", 10, 10))
+	<-hasArrived
+	require.NoError(t, connection.Close())
+	<-hasEnded
+	waitUntil(t, func(collect *assert.CollectT) {
+		assert.Contains(collect, server.process.getOutput(), "code=ClientDisconnected")
+	})
+}
+
+func TestS3AnswersAClientThatHasClosedOnlyItsSendingSide(t *testing.T) {
+	t.Parallel()
+	_, server, b := startS3BehindLink(t, []byte("content"), false)
+	for _, request := range []string{"GET /bucket/key HTTP/1.1\r\nHost: localhost\r\n\r\n", b.formatPresignedUpload(t, "other", 10, 10)} {
+		process := server.process.command.Process
+		require.NoError(t, process.Signal(syscall.SIGSTOP))
+		connection := server.sendOnNewConnection(t, request)
+		require.NoError(t, errors.Join(connection.(*net.TCPConn).CloseWrite(), process.Signal(syscall.SIGCONT)))
+		require.Equal(t, http.StatusOK, readRawResponse(t, connection).StatusCode) //nolint:bodyclose // It is closed.
+	}
 }
