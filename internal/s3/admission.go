@@ -124,8 +124,8 @@ func (r *request) releaseConnection() {
 	r.socket.MarkIdle()
 }
 
-// admitRequest takes the shares of r's address. It refuses a request whose client has left meanwhile: serving those would keep
-// an overloaded instance from reaching any request in time.
+// admitRequest takes the shares of r's address. It refuses a read whose client has left meanwhile: serving those would keep
+// an overloaded instance from reaching any request in time. A write checks its client before its store and its commit.
 func (r *request) admitRequest() (err error) {
 	b := r.budgets
 	r.admissionDeadline = time.Now().Add(admissionTimeout)
@@ -142,7 +142,7 @@ func (r *request) admitRequest() (err error) {
 	if err == nil {
 		err = acquireShare(r, handlers, r.clientKey, r.getHandlerWeight())
 	}
-	if err == nil && r.client.hasLeft() {
+	if err == nil && !r.isWrite() && r.client.hasLeft() {
 		return errClientGone
 	}
 	return err

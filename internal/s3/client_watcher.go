@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/presence"
 )
 
-// clientPollInterval is how often a handler checks whether its client has left.
+// clientPollInterval is how often the handler of a read checks whether its client has left.
 const clientPollInterval = 250 * time.Millisecond
 
 var errClientGone = newError(http.StatusBadRequest, "ClientDisconnected", "The client has closed its connection.")

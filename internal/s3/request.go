@@ -37,7 +37,7 @@ type request struct {
 	admissionState
 	socket *httpserver.LimitedConn
 	client watchedClient
-	// clientContext ends once the client has left during the handler, or the response has been sent.
+	// clientContext ends once the client of a read has left during the handler, or the response has been sent.
 	clientContext context.Context
 	cancel        context.CancelCauseFunc
 	// isBodyUnread is set for a request that is refused before versitygw's handlers.
@@ -176,8 +176,10 @@ func (b *backend) routeRequest(r *request) error {
 	if err := r.admitRequest(); err != nil {
 		return b.refuseRequest(r, err)
 	}
-	r.client.startWatching(r.cancel)
-	defer r.client.stopWatching()
+	if r.isRead() {
+		r.client.startWatching(r.cancel)
+		defer r.client.stopWatching()
+	}
 	if err := cmp.Or(r.checkQuery(), r.checkWriteHeaders()); err != nil {
 		return b.refuseRequest(r, err)
 	}

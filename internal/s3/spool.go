@@ -179,13 +179,17 @@ func (s *spool) storeBody(
 	} else if err := verifyContentMD5(digest, content.formMD5); err != nil {
 		return digest, id, err
 	}
+	// A store that has begun is not cancelled: only its result lets the caller delete its reference.
+	if r.client.hasLeft() {
+		return digest, id, errClientGone
+	}
 	defer r.startKeepAlive(s.ctx, time.Now())()
 	cluster := s.gateways.getCallerClient(ctx)
 	var certificate *client.Certificate
 	if file == nil {
-		certificate, err = cluster.PutBytes(r.clientContext, memory, options...)
+		certificate, err = cluster.PutBytes(s.ctx, memory, options...)
 	} else {
-		certificate, err = cluster.PutWithID(r.clientContext, file.id, io.NewSectionReader(file, 0, file.size), options...)
+		certificate, err = cluster.PutWithID(s.ctx, file.id, io.NewSectionReader(file, 0, file.size), options...)
 	}
 	if err != nil {
 		return digest, id, s.gateways.translateError(err)

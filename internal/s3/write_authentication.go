@@ -46,7 +46,7 @@ func (b *backend) waitForWriteAuthentication(r *request) error {
 		}
 	} else if r.Method() == http.MethodPost && strings.HasPrefix(r.Get("Content-Type"), fiber.MIMEMultipartForm) {
 		// The access key of a form is in its unread body, so this only waits until a gateway answers.
-		if _, err := b.gateways.getTokenClient("", false).DescribeToken(r.clientContext); !errors.Is(err, client.ErrUnauthorized) {
+		if _, err := b.gateways.getTokenClient("", false).DescribeToken(b.ctx); !errors.Is(err, client.ErrUnauthorized) {
 			return b.gateways.translateError(err)
 		}
 		b.accounts.formTime.Store(new(time.Now()))

@@ -236,30 +236,40 @@ func TestS3RefusesExcessUploadsOfAnOwnerAndAdmitsAnother(t *testing.T) {
 	require.Equal(t, http.StatusOK, readRawResponse(t, connection).StatusCode) //nolint:bodyclose // It is closed.
 }
 
-func TestS3EndsAnUploadWhoseClientHasLeft(t *testing.T) {
+func TestS3StoresNoUploadWhoseClientHasLeft(t *testing.T) {
 	t.Parallel()
-	link, server, b := startS3BehindLink(t, []byte("content"), false)
-	hasArrived, hasEnded := make(chan struct{}), make(chan struct{})
-	var isFirst sync.Once
-	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodPut || r.ContentLength != 10 {
-			link.gateway.ServeHTTP(w, r)
-			return
-		}
-		isFirst.Do(func() {
-			_, _ = io.Copy(io.Discard, r.Body) // Only then does net/http notice a close.
-			close(hasArrived)
-			<-r.Context().Done()
-			close(hasEnded)
-		})
-		writeUnavailable(w)
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	var writeCount atomic.Int32
+	s.proxy.setHandler(func(_ *http.Request, forward func() int) {
+		writeCount.Add(1)
+		forward()
 	})
-	connection := server.sendOnNewConnection(t, b.formatPresignedUpload(t, "abandoned", 10, 10))
-	<-hasArrived
-	require.NoError(t, connection.Close())
-	<-hasEnded
+	s.server.waitForLogLine(t, "operation=s3_PutObject ", func() {
+		s.abandonWhileStopped(t, s.signRequest(t, http.MethodPut, "/bucket/key", "abandoned"))
+	})
+	require.Zero(t, writeCount.Load())
+}
+
+func TestS3EndsAReadWhoseClientHasLeft(t *testing.T) {
+	t.Parallel()
+	link, server, _ := startS3BehindLink(t, []byte("content"), false)
+	server.serveFlags = append(server.serveFlags, "--access-log")
+	server.process.stopWithSignal(t, syscall.SIGTERM)
+	server.startProcess(t)
+	link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/v1/blobs/"+computeID([]byte("content"))) {
+			ignoreRequest(w, r)
+		} else {
+			link.gateway.ServeHTTP(w, r)
+		}
+	})
+	// On a slow machine, a read may end for another reason first.
 	waitUntil(t, func(collect *assert.CollectT) {
-		assert.Contains(collect, server.process.getOutput(), "code=ClientDisconnected")
+		connection := server.sendOnNewConnection(t, "GET /bucket/key HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		time.Sleep(100 * time.Millisecond)
+		assert.NoError(collect, connection.Close())
+		assert.Contains(collect, server.process.getOutput(), "operation=s3_GetObject path=/bucket/key code=ClientDisconnected")
 	})
 }
 
