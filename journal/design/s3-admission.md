@@ -1,0 +1,32 @@
+# Admission in `gimbal-s3`
+
+One semaphore of 2,048 handlers and fasthttp's limit on connections were the only protection (bugs 7720 to 7723).
+
+## The rule
+
+A request takes a share of each budget in `admission.go`, waits for at most 0.7 s, and otherwise gets `SlowDown`. The budgets are the gateway's
+`fairbudget.Budget`, which now queues its waiters by key: waking all of them at each release would take quadratic time with thousands. The connections are in the gateway's
+`connectionSet`, and its `DelayRefusal` paces refusals. A key may hold seven times what stays free, not once as in a gateway, because one owner or one proxy is often the only client.
+
+## The cores
+
+The load is that of `stress-s3-overload-outlasts-burst`: one core, 400 reads/s of 200 KB, a burst of 3 s, and 27 attempts without backoff. Each row is one run on a shared machine.
+
+| Option | Result |
+|---|---|
+| 2,048 handlers | 10% of the reads succeed 50 s after a burst of 7 times the load |
+| The gateway's `Limiter` | Not built. Its window follows the fetches' latency, so it would refuse a tool's parallel reads behind a slow gateway, which has already admitted them. |
+| 64 reads per core, and one more after each `runtime.Gosched` | Recovers 16 s after that burst. After one of 10 times, 260 to 320 reads/s succeed and the backlog grows. |
+| 64 reads per core, and more after each prompt sleep of 1 ms; a preformatted refusal (chosen) | Recovers after 12 s. After a burst of 10 times, 450 to 670 reads/s succeed and the backlog shrinks. |
+
+The first probe was always runnable, so probably only the runtime's monitor thread polled the network, every 10 ms. The two changes of the last row were not measured apart; the XML encoder had 7% of the profile.
+
+A refusal takes about 80 µs, a third of it in system calls and the rest spread over fasthttp, versitygw's request IDs and the garbage collector. So a core can refuse about 8,000 clients every 0.7 s.
+With 5,000 that retry at once, a refusal takes 0.85 s at the median and up to 1.3 s at p99. With 16,000, the third row did not recover. This is the limit of bug 509.
+
+## A client that has left
+
+A FIN may be a half-close, so the first one is followed by the probe of package `presence`. `TCP_INFO` shows it also behind an unread body or TLS alert.
+
+Cancelling an upload's store was built and removed. Its outcome is then unknown, so its retention reference, which has no expiry, stayed until `prune`; a finished store has it deleted at once.
+An upload checks its client before the store instead.
