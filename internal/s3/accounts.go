@@ -148,13 +148,13 @@ func (a *accounts) getCheckedKey(ctx context.Context, accessKey string, minValid
 	}
 }
 
-// waitForKeyCheck repeats getCheckedKey while the cluster is unavailable, for the retry budget of a write.
+// waitForKeyCheck repeats getCheckedKey while the cluster is unavailable or the catalog slow, for the retry budget of a write.
 func (a *accounts) waitForKeyCheck(accessKey string, minValidity time.Duration) error {
 	ctx, cancel := context.WithTimeout(a.ctx, client.DefaultRetryBudget)
 	defer cancel()
 	for {
 		err := a.getCheckedKey(a.ctx, accessKey, minValidity).err
-		if !errors.Is(err, errClusterUnavailable) || !wait.Sleep(ctx, keyCheckRetryDelay) {
+		if !errors.Is(err, errClusterUnavailable) && !errors.Is(err, catalog.ErrSlowQuery) || !wait.Sleep(ctx, keyCheckRetryDelay) {
 			return err
 		}
 	}
@@ -199,7 +199,7 @@ func (a *accounts) waitForRevocation(ctx context.Context, account auth.Account) 
 
 func (a *accounts) checkKey(accessKey string) checkedKey {
 	result := checkedKey{expiresAt: time.Now().Add(keyCheckInterval)}
-	key, err := a.catalog.GetKey(a.ctx, accessKey)
+	key, err := a.catalog.GetKey(catalog.WithPromptTimeout(a.ctx), accessKey)
 	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
 		a.checkedKeys.Delete(accessKey)
 		return checkedKey{err: auth.ErrNoSuchUser}

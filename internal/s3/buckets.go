@@ -69,7 +69,7 @@ func (b *backend) ListBuckets(
 	owner, limit := getAccount(ctx).Access, int(input.MaxBuckets)
 	result := s3response.ListAllMyBucketsResult{Prefix: input.Prefix}
 	result.Owner.ID, result.Owner.DisplayName = owner, owner
-	buckets, err := b.Catalog.ListBuckets(b.ctx, owner, input.Prefix, input.ContinuationToken, limit+1)
+	buckets, err := b.Catalog.ListBuckets(b.getLookupContext(getRequest(ctx)), owner, input.Prefix, input.ContinuationToken, limit+1)
 	if len(buckets) > limit && limit > 0 {
 		buckets, result.ContinuationToken = buckets[:limit], buckets[limit-1].Name
 	}

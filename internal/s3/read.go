@@ -40,7 +40,7 @@ func (b *backend) getReadableObject(
 	r := getRequest(ctx)
 	object := r.object
 	if r.object = nil; object == nil || object.Key != key {
-		object, err = b.Catalog.FindObject(b.ctx, bucket, key)
+		object, err = b.Catalog.FindObject(b.getLookupContext(r), bucket, key)
 	}
 	switch {
 	case err != nil:

@@ -254,6 +254,14 @@ func (b *backend) getClient(ctx context.Context) *client.Client {
 	return b.gateways.getCallerClient(ctx)
 }
 
+// getLookupContext returns the context of a query by key, for which only a write waits longer than a second.
+func (b *backend) getLookupContext(r *request) context.Context {
+	if r.isWrite() {
+		return b.ctx
+	}
+	return catalog.WithPromptTimeout(b.ctx)
+}
+
 // getBucket does not check the caller's rights.
 func (b *backend) getBucket(ctx context.Context, name string) (_ *catalog.Bucket, err error) {
 	r := getRequest(ctx)
@@ -262,10 +270,10 @@ func (b *backend) getBucket(ctx context.Context, name string) (_ *catalog.Bucket
 	}
 	r.bucket, r.object = nil, nil
 	if key, hasKey := strings.CutPrefix(r.Path(), "/"+name+"/"); hasKey && r.isRead() {
-		r.bucket, r.object, err = b.Catalog.FindBucketAndObject(b.ctx, name, key)
+		r.bucket, r.object, err = b.Catalog.FindBucketAndObject(b.getLookupContext(r), name, key)
 	}
 	if r.bucket == nil && err == nil {
-		r.bucket, err = b.Catalog.GetBucket(b.ctx, name)
+		r.bucket, err = b.Catalog.GetBucket(b.getLookupContext(r), name)
 	}
 	return r.bucket, err
 }

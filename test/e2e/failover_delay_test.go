@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 const failoverLimit = 3 * time.Second
@@ -23,7 +21,6 @@ func TestS3ReadsFromItsFallbackPromptlyWhenAGatewayIsSilent(t *testing.T) {
 
 func TestS3RefusesAReadPromptlyWhenPostgreSQLIsSilent(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 521)
 	s := startPostgresSetup(t)
 	require.NoError(t, createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read").putObject("key", []byte("content")))
 	defer s.beginTransaction(t, "LOCK TABLE objects").Rollback() //nolint:errcheck // It has changed nothing.

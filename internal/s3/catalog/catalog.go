@@ -44,6 +44,8 @@ type Catalog struct {
 	sessionLockID int32
 	// isPooled is set once a connection of reader has turned out to end at a pooler.
 	isPooled atomic.Bool
+	// detachedCount is the number of queries that runPromptly has stopped waiting for.
+	detachedCount atomic.Int32
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
 	id         string
@@ -143,7 +145,11 @@ func isUnresponsive(ctx context.Context, idle stdlib.ShouldPingParams) bool {
 	if idle.IdleDuration <= pingTimeout {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	timeout := pingTimeout
+	if isPrompt(ctx) {
+		timeout = promptTimeout / 3 // database/sql tries two idle connections before a new one.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return idle.Conn.Ping(ctx) != nil
 }

@@ -85,9 +85,17 @@ func queryRows[T any, P row[T]](
 	ctx context.Context, source querier, query string, arguments ...any,
 ) (results []T, err error) {
 	defer convertError(&err)
+	arguments = encodeArguments(arguments) // This copies the strings, whose buffers the caller may reuse after a timeout.
+	if c, isCatalog := source.(*Catalog); isCatalog && c.isPostgres && isPrompt(ctx) {
+		return runPromptly(ctx, c, func(ctx context.Context) ([]T, error) { return scanRows[T, P](ctx, c, query, arguments) })
+	}
+	return scanRows[T, P](ctx, source, query, arguments)
+}
+
+func scanRows[T any, P row[T]](ctx context.Context, source querier, query string, arguments []any) (results []T, _ error) {
 	ctx, cancel := source.limitQuery(ctx)
 	defer cancel()
-	rows, err := source.runQuery(ctx, query, encodeArguments(arguments))
+	rows, err := source.runQuery(ctx, query, arguments)
 	if err != nil {
 		return nil, fmt.Errorf("query the catalog: %w", err)
 	}
