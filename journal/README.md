@@ -66,6 +66,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The revocation feed](design/revocation-feed.md)
 - [Revoking certificates](design/revocation.md)
 - [Unattended rotation](design/rotation.md)
+- [Admission in `gimbal-s3`](design/s3-admission.md)
 - [S3: retention references and single-use grants](design/s3-grants.md)
 - [Proving that an S3 catalog is the current one](design/s3-current-catalog.md)
 - [Cold S3 reads](design/s3-reads.md)
