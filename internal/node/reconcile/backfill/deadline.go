@@ -27,7 +27,7 @@ func missesDeadline(remainingSize, bytesPerSecond float64, elapsed, allowed time
 func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	var slowSources []*source
 	for _, from := range b.queue.sources {
-		if from.isSlow() {
+		if from.isSlow() || from.fillsLink {
 			slowSources = append(slowSources, from)
 		}
 	}
@@ -49,7 +49,7 @@ func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	// The pairs that no scan has queued yet are assumed to resemble the queued ones, in size and source.
 	scale := 1 + float64(unscannedCount)/float64(max(b.queue.untriedCount, 1))
 	for _, from := range slowSources {
-		from.isLate = isBypassCheap || missesDeadline(scale*from.getOwedSize(current), from.meanRate, elapsed, allowed)
+		from.isLate = isBypassCheap && from.isSlow() || missesDeadline(scale*from.getOwedSize(current), from.meanRate, elapsed, allowed)
 	}
 }
 

@@ -42,6 +42,8 @@ const (
 	// An only source sets the usual rate itself. It is slow if over maxSilentShare of a window passes without a byte,
 	// since a link delivers steadily, and a slow disk or process does not.
 	maxSilentShare = 0.5
+	// A source fills its uplink if it delivers minLinkShare of the rate that it reports.
+	minLinkShare = 2.0 / 3
 	// busyTimeoutRatio extends the timeout of a silent source while no further repair can start.
 	busyTimeoutRatio = 10
 )
@@ -77,6 +79,12 @@ type source struct {
 	// hasSlowedLink does until the source reports slowLinkRatio times slowedLinkRate, its rate when it became slow.
 	wasSlow, hasSlowedLink bool
 	slowedLinkRate         int
+	// uncomparedLinkRate is the source's uplink rate while that of this node is unknown, and otherwise 0. If the source fills that
+	// link, only a repair shows whether this node's is faster. bypassGain is the bytes by which copies and repairs together have
+	// exceeded minLinkShare of the link since the source became late. Once it is negative, fillsLink stays false.
+	uncomparedLinkRate int
+	fillsLink          bool
+	bypassGain         float64
 	// meanRate is a moving average of the windows, in bytes per second.
 	meanRate float64
 	// isLate means that the source would not deliver its pairs in time; see findLateSources.
@@ -189,6 +197,9 @@ func (q *pairQueue) setLinkRates(from *source, sourceRate, ownRate int) {
 		q.usualLinkRate.addSample(sourceRate)
 	}
 	from.hasSlowLink = sourceRate > 0 && sourceRate < max(ownRate, int(q.usualLinkRate))/slowLinkRatio
+	if from.uncomparedLinkRate = 0; ownRate == 0 {
+		from.uncomparedLinkRate = sourceRate
+	}
 	if from.hasSlowLink && !from.hasSlowedLink {
 		from.wasSlow, from.slowedLinkRate = true, sourceRate
 	}
@@ -223,11 +234,22 @@ func (q *pairQueue) measureRates(elapsed time.Duration) {
 		from.hasSlowRate = rate <= int(q.usualRate)/slowRateRatio ||
 			len(q.sources) == 1 && from.silentTime.Seconds() > maxSilentShare*from.windowTime.Seconds()
 		from.wasSlow = from.wasSlow || from.hasSlowRate
+		from.updateFillsLink()
 		from.meanRate = ewma.UpdateMean(cmp.Or(from.meanRate, float64(rate)), float64(rate), 1.0/8)
 		if from.windowBytes, from.windowTime, from.silentTime = 0, 0, 0; rate > 0 {
 			q.usualRate.addSample(rate)
 		}
 	}
+}
+
+// updateFillsLink runs at the end of a window.
+func (s *source) updateFillsLink() {
+	gain := float64(s.windowBytes) - minLinkShare*float64(s.uncomparedLinkRate)*s.windowTime.Seconds()
+	if s.isLate && s.fillsLink {
+		s.bypassGain += gain
+		gain = s.bypassGain
+	}
+	s.fillsLink = s.uncomparedLinkRate > 0 && gain >= 0 && s.bypassGain >= 0
 }
 
 func (s *source) getLargestCallSize() (size int) {
@@ -240,7 +262,7 @@ func (s *source) getLargestCallSize() (size int) {
 func (s *source) isSlow() bool { return s.hasSlowRate || s.hasSlowLink }
 
 // shouldBypass reports whether repair should take over pairs of s. If all sources are late, the cause is elsewhere.
-func (s *source) shouldBypass() bool { return s.isLate && s.isSlow() }
+func (s *source) shouldBypass() bool { return s.isLate && (s.isSlow() || s.fillsLink) }
 
 func isAnyPair(*missingPair) bool { return true }
 
@@ -279,6 +301,9 @@ func (q *pairQueue) takeSlowPairs() (pairs []*missingPair) {
 			isTaken := size < maxRepairBatchSize && len(pairs) < q.slowBatchLength && matches(pair)
 			if isTaken {
 				pair.hasSlowSource = true
+				if from.fillsLink {
+					from.bypassGain += float64(pair.layout.GetGroupCount() * repair.GetGroupSize(pair.layout, 0))
+				}
 				pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
 			}
 			return isTaken
