@@ -127,6 +127,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Commit hashes in this journal](reviews/commit-hashes.md)
 - [Leads in the control plane that got no bug number](reviews/control-leads.md)
 - [Leads in the storage nodes, and the checkers' exemptions](reviews/core-leads.md)
+- [The core under power losses, packet faults and slow links (model-tested)](reviews/core-under-faults.md)
 - [The disk cache, model-tested](reviews/disk-cache.md)
 - [The edge, model-tested](reviews/edge.md)
 - [Erasure of deleted content (model-tested)](reviews/erasure.md)
