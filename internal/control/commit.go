@@ -52,12 +52,13 @@ func (l *leaderState) commitPolicy(edit func(next *snapshot) error) error {
 
 	l.editor.publishAdmins(next)
 	next.signCheckpoint(l.config.ClusterKey)
-	isUnchanged := next.checkpointHash == previous.checkpointHash && bytes.Equal(next.documents.Policy, previous.documents.Policy)
-	if isUnchanged && next.isRecovered == previous.isRecovered {
+	keepsCheckpoint := next.hasCheckpointOf(previous)
+	if keepsCheckpoint && bytes.Equal(next.documents.Policy, previous.documents.Policy) {
 		return nil
 	}
-	// During recovery the revision stays that of the newest checkpoint found.
-	if next.isRecovered {
+	// During recovery the revision stays that of the newest checkpoint found. A change of only the policy keeps it too, or
+	// a stream of those would restart the count of checkpoint replicas forever. The policy has its own version and quorum.
+	if next.isRecovered && !keepsCheckpoint {
 		if isEpochCheckpointed && next.committee == previous.committee {
 			next.PreviousReplicas = nil
 		}

@@ -41,7 +41,6 @@ func (c *testCluster) requireZonesWithinFaultLimit() {
 }
 
 func TestZoneThatReturnsAfterItsEvictionGetsSlots(t *testing.T) {
-	knownbug.ExpectFailure(t, 7700)
 	runClusterTest(t, 8, 8, setFourZonesAndSchedule, func(t *testing.T, c *testCluster) {
 		zoneNodes := []committee.NodeID{"n3", "n7", "n11", "n15"}
 		c.requireZonesWithinFaultLimit()
@@ -73,12 +72,10 @@ func requireZoneLimitAfterScheduledRotation(t *testing.T, removeFirstNode func(*
 }
 
 func TestScheduledRotationDuringADrainKeepsTheZoneLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, 7701)
 	requireZoneLimitAfterScheduledRotation(t, func(c *testCluster) { c.applyChange(Change{Drain: getNodeIDs(0, 1)}) })
 }
 
 func TestScheduledRotationDuringAnEvictionKeepsTheZoneLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, 7701)
 	requireZoneLimitAfterScheduledRotation(t, func(c *testCluster) {
 		c.stopNodes(getNodeIDs(0, 1))
 		time.Sleep(c.config.EvictionTimeout)
@@ -86,7 +83,6 @@ func TestScheduledRotationDuringAnEvictionKeepsTheZoneLimit(t *testing.T) {
 }
 
 func TestEpochsStartDuringAStreamOfBlocks(t *testing.T) {
-	knownbug.ExpectFailure(t, 7702)
 	const epochDuration, blockInterval, heartbeatDelay = 10 * time.Second, 50 * time.Millisecond, 200 * time.Millisecond
 	runClusterTest(t, 4, 0, func(config *Config) { config.EpochDuration = epochDuration }, func(t *testing.T, c *testCluster) {
 		for _, process := range c.processes {
@@ -132,7 +128,6 @@ func TestScheduleContinuesBesideASourceThatCannotRelease(t *testing.T) {
 }
 
 func TestSplitReshuffleSurvivesAScheduledRotation(t *testing.T) {
-	knownbug.ExpectFailure(t, 7704)
 	runClusterTest(t, 4, 0, setSchedule, func(t *testing.T, c *testCluster) {
 		c.setProgress(progressSynced)
 		c.rotateEpoch(RotateRequest{Mode: planner.ModeReshuffle, Fraction: 1})
@@ -142,7 +137,6 @@ func TestSplitReshuffleSurvivesAScheduledRotation(t *testing.T) {
 }
 
 func TestLeaderChangeKeepsTheEvictionTimeoutOfAnUnreachableNode(t *testing.T) {
-	knownbug.ExpectFailure(t, 7705)
 	runClusterTest(t, 8, 1, nil, func(t *testing.T, c *testCluster) {
 		gateways := []*testProcess{c.gateway, c.newProcess(identity.Peer{Role: identity.RoleGateway, ID: "g1"})}
 		defer gateways[1].stop()

@@ -90,8 +90,13 @@ func (l *leaderState) requestStep() {
 func (l *leaderState) publishLocked(next *snapshot) {
 	previous := l.current
 	next.sequence++
+	switch {
+	case previous != nil && next.isRecovered && next.hasCheckpointOf(previous):
+		if l.replication.checkpointed == previous {
+			l.replication.checkpointed = next
+		}
 	// A restriction does not interrupt the stall of a recovery.
-	if previous == nil || next.isRecovered || next.Restrictions.UnixMilli == previous.Restrictions.UnixMilli {
+	case previous == nil || next.isRecovered || next.Restrictions.UnixMilli == previous.Restrictions.UnixMilli:
 		l.replication.committedAt = time.Now()
 	}
 	l.published.Store(next)

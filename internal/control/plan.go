@@ -56,14 +56,14 @@ func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan ep
 			return observed.isRemovalDue(member.ID, blockedRemovals)
 		}),
 	}
-	if request.isScheduled() && s.hasDeferredReplacement() && !s.IsRemainderStalled {
-		// The schedule yields to the operator's rotation, unless that has made no progress for a whole interval.
+	if request.isScheduled() && s.hasDeferredRotation() && !s.IsRemainderStalled {
+		// The schedule yields to the rest of a split rotation, unless that has made no progress for a whole interval.
 		request = nil
 	}
 	switch {
 	case request != nil:
 		input.Request, input.Announced = request.getRequest(), request.Announced
-	case s.Remainder != nil && s.Remainder.Mode != planner.ModeRebalance:
+	case s.hasDeferredRotation():
 		input.Request, input.IsReplacementDeferred = *s.Remainder, s.hasDeferredReplacement()
 	case s.Rotation != nil:
 		input.Announced = s.Rotation.Announced
@@ -89,6 +89,10 @@ func (p *epochPlanner) planEpoch(s *snapshot, request *pendingRotation) (plan ep
 		}
 	}
 	return plan, nil
+}
+
+func (s *state) hasDeferredRotation() bool {
+	return s.Remainder != nil && s.Remainder.Mode != planner.ModeRebalance
 }
 
 func (s *state) hasDeferredReplacement() bool {

@@ -15,7 +15,7 @@ type replication struct {
 
 	// checkpointed is the latest snapshot that a quorum of nodes stores, or nil.
 	checkpointed *snapshot
-	// committedAt is when current was published, and checkpointPendingSince when the first snapshot after checkpointed was.
+	// committedAt is when current's checkpoint was published, and checkpointPendingSince when the first snapshot after checkpointed was.
 	committedAt, checkpointPendingSince time.Time
 	// replicatedAcceptances are those of the current epoch that every later leader will find, and that may be sent.
 	replicatedAcceptances map[committee.NodeID]committee.PartitionSet

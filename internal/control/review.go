@@ -37,7 +37,7 @@ func (r *memberReviewer) reviewMembers() error {
 		return nil
 	}
 	if r.reviewedAt.IsZero() {
-		r.monitor.RestoreFailures(current.History.FailureDurations, time.Now())
+		r.monitor.RestoreFailures(current.History.FailureDurations, time.Now(), 2*downTimeout)
 	}
 	r.reviewedAt = time.Now()
 	r.pruneSessions()
@@ -88,8 +88,8 @@ func (r *memberReviewer) pruneSessions() {
 	})
 }
 
-// planRepair reports whether an early epoch would evict nodes, undo moves or fill a vacancy, and returns the nodes
-// to evict.
+// planRepair reports whether an early epoch would evict nodes, undo moves, fill a vacancy or relieve a failure domain
+// with over f shards, and returns the nodes to evict.
 func (r *memberReviewer) planRepair(observed observation) (evicted []committee.NodeID, isDue bool) {
 	cluster := r.describeCluster(observed)
 	r.monitor.Observe(cluster, time.Now())

@@ -225,6 +225,11 @@ func (s *snapshot) signCheckpoint(key ed25519.PrivateKey) {
 	s.checkpointHash = blob.Sum(s.documents.Checkpoint)
 }
 
+// hasCheckpointOf reports whether s differs from other at most in its policy.
+func (s *snapshot) hasCheckpointOf(other *snapshot) bool {
+	return s.checkpointHash == other.checkpointHash && s.isRecovered == other.isRecovered
+}
+
 func (s *snapshot) setPolicy(policy membership.Policy, key ed25519.PrivateKey) {
 	s.policy, s.documents.Policy = policy, membership.SignDocument(key, policy)
 }

@@ -99,7 +99,7 @@ func (t *term) runStep() error {
 		return errors.Join(t.finishRecovery(), t.acceptances.acceptWithoutReplicas())
 	}
 	defer t.routing.updateRoutingState()
-	// Each commit restarts the count of checkpoint replicas, so the next waits for a quorum.
+	// Each new checkpoint restarts the count of checkpoint replicas, so the next waits for a quorum.
 	// This also batches acceptances.
 	if !t.replication.confirmCheckpoint() {
 		return t.acceptances.acceptWithoutReplicas()

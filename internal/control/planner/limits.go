@@ -9,8 +9,8 @@ import (
 const (
 	// nodeLevel follows the levels of domains wherever a node counts as a failure domain of its own.
 	nodeLevel = committee.LevelCount
-	// minDomainCount is the fewest domains that hold 3f + 1 shards with at most f each.
-	minDomainCount = 4
+	// MinDomainCount is the fewest domains that hold 3f + 1 shards with at most f each.
+	MinDomainCount = 4
 )
 
 // levelSet has a bit for each level of failure domains, nodeLevel included.
@@ -55,16 +55,16 @@ func (p *planner) findExcess(moves []committee.Move) (owned, gained levelSet) {
 	return owned, gained
 }
 
-// findSpreadLevels returns the levels at which the matching nodes are in minDomainCount domains or more.
+// findSpreadLevels returns the levels at which the matching nodes are in MinDomainCount domains or more.
 func (p *planner) findSpreadLevels(matches func(node int) bool) (levels levelSet) {
 	for level := range nodeLevel + 1 {
-		found := make([]int, 0, minDomainCount)
-		for node := 0; node < len(p.nodes) && len(found) < minDomainCount; node++ {
+		found := make([]int, 0, MinDomainCount)
+		for node := 0; node < len(p.nodes) && len(found) < MinDomainCount; node++ {
 			if domain := p.getDomain(node, level); matches(node) && !slices.Contains(found, domain) {
 				found = append(found, domain)
 			}
 		}
-		if len(found) == minDomainCount {
+		if len(found) == MinDomainCount {
 			levels |= 1 << level
 		}
 	}
@@ -76,19 +76,19 @@ func (p *planner) getServingSpread(leaving, joining int) levelSet {
 	return p.findSpreadLevels(func(node int) bool { return node == joining || node != leaving && p.nodes[node].isServing })
 }
 
-// keepsSpread reports whether every level that has minDomainCount serving domains keeps them if joining, which may be
+// keepsSpread reports whether every level that has MinDomainCount serving domains keeps them if joining, which may be
 // noOwner, replaces leaving.
 func (p *planner) keepsSpread(leaving, joining int) bool {
 	return p.getServingSpread(noOwner, noOwner)&^p.getServingSpread(leaving, joining) == 0
 }
 
-// findSpreadingStandby returns an available standby node in a new domain, if the leaving nodes take a level below
-// minDomainCount domains and the standby nodes can restore it. It prefers a weight near that of replaced.
+// findSpreadingStandby returns an available standby node in a new domain, if the serving nodes are in fewer than
+// MinDomainCount domains of a level and the standby nodes can make up that count. It prefers a weight near that of replaced.
+// A cluster in which fewer than MinDomainCount nodes have served keeps its size.
 func (p *planner) findSpreadingStandby(replaced committee.Member) (int, bool) {
-	restorable := p.findSpreadLevels(func(node int) bool { return p.nodes[node].wasServing }) &
-		p.findSpreadLevels(func(node int) bool { return p.nodes[node].isServing || p.nodes[node].canJoin() }) &^
+	restorable := p.findSpreadLevels(func(node int) bool { return p.nodes[node].isServing || p.nodes[node].canJoin() }) &^
 		p.getServingSpread(noOwner, noOwner)
-	if restorable == 0 {
+	if restorable == 0 || p.findSpreadLevels(func(node int) bool { return p.nodes[node].wasServing }) == 0 {
 		return 0, false
 	}
 	serving := p.findNodes(isServing)

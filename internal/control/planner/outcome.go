@@ -9,7 +9,7 @@ type Outcome struct {
 	// maxShardCounts is, by level, the most shards of one partition that one domain then owns.
 	maxShardCounts [nodeLevel + 1]int
 	// worsenedLevels are those at which that count exceeds both f and its present value, although the remaining members
-	// are in minDomainCount domains or more.
+	// are in MinDomainCount domains or more.
 	worsenedLevels levelSet
 }
 

@@ -21,6 +21,9 @@ type Monitor struct {
 	eligibleSince, impairedSince, failedSince map[committee.NodeID]time.Time
 	evictionTimes                             map[committee.NodeID]time.Time
 	attemptedAt                               time.Time
+	// The restoredNodes count as Failed until restoredUntil, whatever their condition.
+	restoredNodes map[committee.NodeID]time.Duration
+	restoredUntil time.Time
 }
 
 // NewMonitor returns a monitor that evicts a node after it has been Failed for evictionTimeout.
@@ -42,6 +45,9 @@ func (m *Monitor) Observe(c Cluster, now time.Time) {
 			}
 		}
 		condition, _ := c.GetCondition(member.ID)
+		if _, isRestored := m.restoredNodes[member.ID]; isRestored && now.Before(m.restoredUntil) {
+			condition = Failed
+		}
 		extend(c.CanGainSlots(member), eligible, m.eligibleSince)
 		extend(condition >= Impaired, impaired, m.impairedSince)
 		extend(condition == Failed, failed, m.failedSince)
@@ -61,8 +67,10 @@ func (m *Monitor) hasLasted(since map[committee.NodeID]time.Time, id committee.N
 	return isKnown && m.now.Sub(start) >= duration
 }
 
-// RestoreFailures continues at now, before the first Observe, the GetFailureDurations of an earlier monitor.
-func (m *Monitor) RestoreFailures(durations map[committee.NodeID]time.Duration, now time.Time) {
+// RestoreFailures continues at now, before the first Observe, the GetFailureDurations of an earlier monitor. None of
+// them ends during gracePeriod, in which the reports that show it may not have reached the new leader.
+func (m *Monitor) RestoreFailures(durations map[committee.NodeID]time.Duration, now time.Time, gracePeriod time.Duration) {
+	m.restoredNodes, m.restoredUntil = durations, now.Add(gracePeriod)
 	for id, duration := range durations {
 		m.impairedSince[id], m.failedSince[id] = now.Add(-duration), now.Add(-duration)
 	}
@@ -94,12 +102,15 @@ func (m *Monitor) ProposeRepair(c Cluster, vacancyCount int) (evicted []committe
 	if m.now.Sub(m.attemptedAt) < m.getSettlingTime() {
 		return nil, false
 	}
+	isSettled := func(member committee.Member) bool {
+		return m.hasLasted(m.eligibleSince, member.ID, m.getSettlingTime())
+	}
 	canFillVacancy := func(member committee.Member) bool {
-		return c.Committee.GetSlotCount(member.ID) == 0 && m.hasLasted(m.eligibleSince, member.ID, m.getSettlingTime())
+		return c.Committee.GetSlotCount(member.ID) == 0 && isSettled(member)
 	}
 	evicted = m.selectEvictions(c, vacancyCount)
 	isProposed = len(evicted) > 0 || vacancyCount > 0 && slices.ContainsFunc(c.Committee.Members, canFillVacancy) ||
-		len(c.findReversals(m.GetStuckNodes())) > 0
+		len(c.findReversals(m.GetStuckNodes())) > 0 || c.hasAvoidableExcess(isSettled) && c.IsHandoverOver()
 	if isProposed {
 		m.attemptedAt = m.now
 	}
@@ -123,8 +134,10 @@ func (m *Monitor) selectEvictions(c Cluster, vacancyCount int) (due []committee.
 		}
 		servingCount++
 		_, isRecent := m.evictionTimes[member.ID]
-		if m.hasLasted(m.failedSince, member.ID, m.evictionTimeout) && !isRecent &&
-			!c.Details[member.ID].IsInMaintenance {
+		if !m.hasLasted(m.failedSince, member.ID, m.evictionTimeout) || isRecent || c.Details[member.ID].IsInMaintenance {
+			continue
+		}
+		if condition, _ := c.GetCondition(member.ID); condition == Failed {
 			due = append(due, member.ID)
 		}
 	}

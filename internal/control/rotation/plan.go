@@ -175,14 +175,30 @@ func (c Cluster) limitScheduledRotation(input *planner.PlanInput) (reasons []str
 		reasons = append(reasons, fmt.Sprintf("%s: still copying %d slots of an earlier epoch",
 			health.FormatNames("node", slices.Sorted(maps.Keys(unfinishedCounts))), unfinishedCount))
 	}
+	input.Request.Fraction = min(fraction-float64(unfinishedCount)/float64(c.getSlotCount()), spareFraction)
+	// The slots of a leaving node need every receiver, or the few that have finished would exceed the limits of their domains.
+	if input.Request.Fraction <= 0 || unfinishedCount > 0 && c.hasLeavingOwner(*input) {
+		input.Request.Mode, input.Request.Fraction = planner.ModeRebalance, 0
+		return reasons
+	}
 	for id := range unfinishedCounts {
 		input.Frozen[id] = true
 	}
-	input.Request.Fraction = min(fraction-float64(unfinishedCount)/float64(c.getSlotCount()), spareFraction)
-	if input.Request.Fraction <= 0 {
-		input.Request.Mode, input.Request.Fraction = planner.ModeRebalance, 0
-	}
 	return reasons
+}
+
+// hasLeavingOwner reports whether input takes all slots from a node even without a rotation.
+func (c Cluster) hasLeavingOwner(input planner.PlanInput) bool {
+	isStaying := make(map[committee.NodeID]bool, len(input.Members))
+	for _, member := range input.Members {
+		isStaying[member.ID] = member.Weight > 0 && !member.Lost
+	}
+	for _, id := range slices.Concat(input.Request.Drain, input.Request.Leave, input.Request.Evict) {
+		isStaying[id] = false
+	}
+	return slices.ContainsFunc(c.Committee.Members, func(member committee.Member) bool {
+		return !isStaying[member.ID] && c.Committee.GetSlotCount(member.ID) > 0
+	})
 }
 
 // describeExcludedNodes names the nodes that could not take part in a rotation, by cause.
