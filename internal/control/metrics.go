@@ -41,6 +41,8 @@ var (
 			func(s Status) float64 { return getIndicator(s.IsSchedulePaused) }},
 		{newDescription("is_rotation_short", "1 if the latest rotation had to move fewer slots than requested."),
 			func(s Status) float64 { return getIndicator(s.wasLastRotationLimited()) }},
+		{newDescription("has_overloaded_domain", "1 if a host or zone owns over f shards of a partition, although there are four or more."),
+			func(s Status) float64 { return getIndicator(s.HasOverloadedDomain) }},
 		{newDescription("vacancies", "Failed nodes that no standby node has replaced."),
 			func(s Status) float64 { return float64(s.VacancyCount) }},
 		{newDescription("incomplete_slots", "Slots whose owner is down or lacks data."),

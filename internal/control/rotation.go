@@ -139,6 +139,12 @@ func (s *snapshot) finishRotation(plan epochPlan) {
 	} else if len(summary.Reasons) == 0 && summary.IsShort {
 		summary.Reasons = append(summary.Reasons, s.Rotation.Reasons...)
 	}
+	// Even a remainder must not hide that the schedule moves nothing, since that may repeat in every interval.
+	if s.Rotation.isScheduled() && summary.MovedSlotCount == 0 {
+		if summary.IsShort = true; len(summary.Reasons) == 0 {
+			summary.Reasons = []string{"an earlier rotation is unfinished"}
+		}
+	}
 	s.LastRotation = &summary
 	s.answerRotationRequests(startedRotation{Epoch: s.reservedEpoch})
 }

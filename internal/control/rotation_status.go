@@ -22,6 +22,8 @@ type RotationStatus struct {
 	LastRotation *rotation.Summary `json:"last_rotation"`
 	// VacancyCount is the number of failed nodes that no standby node has replaced.
 	VacancyCount int `json:"vacancy_count"`
+	// HasOverloadedDomain means that a host or zone owns over f shards of a partition, although the members are in four or more.
+	HasOverloadedDomain bool `json:"has_overloaded_domain"`
 }
 
 func (s RotationStatus) wasLastRotationLimited() bool {
@@ -36,6 +38,8 @@ func (b *statusBuilder) addRotationStatus(status *Status, observed observation, 
 		IsSchedulePaused: schedule.IsPaused,
 		LastRotation:     observed.LastRotation,
 		VacancyCount:     observed.Vacancy.NodeCount,
+
+		HasOverloadedDomain: cluster.HasAvoidableExcess(),
 	}
 	if !schedule.ResumeTime.IsZero() {
 		status.ScheduleResumeTime = &schedule.ResumeTime

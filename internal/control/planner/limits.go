@@ -86,13 +86,13 @@ func (p *planner) keepsSpread(leaving, joining int) bool {
 // MinDomainCount domains of a level and the standby nodes can make up that count. It prefers a weight near that of replaced.
 // A cluster in which fewer than MinDomainCount nodes have served keeps its size.
 func (p *planner) findSpreadingStandby(replaced committee.Member) (int, bool) {
-	restorable := p.findSpreadLevels(func(node int) bool { return p.nodes[node].isServing || p.nodes[node].canJoin() }) &^
+	restorable := p.findSpreadLevels(func(node int) bool { return p.nodes[node].isServing || p.nodes[node].canSpread() }) &^
 		p.getServingSpread(noOwner, noOwner)
 	if restorable == 0 || p.findSpreadLevels(func(node int) bool { return p.nodes[node].wasServing }) == 0 {
 		return 0, false
 	}
 	serving := p.findNodes(isServing)
-	return findBest(p.findNodes((*plannedNode).canJoin), func(standby int) (score, bool) {
+	return findBest(p.findNodes((*plannedNode).canSpread), func(standby int) (score, bool) {
 		newDomainCount := 0
 		for level := range nodeLevel + 1 {
 			sharesDomain := func(node int) bool { return p.getDomain(node, level) == p.getDomain(standby, level) }
@@ -103,6 +103,11 @@ func (p *planner) findSpreadingStandby(replaced committee.Member) (int, bool) {
 			-newDomainCount, countTrue(p.nodes[standby].isHolder), getWeightRatio(member, replaced), int(member.SinceEpoch),
 		}, newDomainCount > 0
 	})
+}
+
+// canSpread is canJoin, but also admits a node that has returned during its split eviction.
+func (n *plannedNode) canSpread() bool {
+	return n.canJoin() || n.mayStay && n.headroom.Peak+n.slotCount > 0
 }
 
 // canJoin reports whether the node does not serve, but could.

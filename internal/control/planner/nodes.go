@@ -101,7 +101,7 @@ func (p *planner) removeNodes(change *membershipChange) {
 		if node.isServing {
 			change.leaving = append(change.leaving, index)
 		}
-		node.isServing, node.isAvailable, node.isRemoved, node.mustLeave = false, false, true, true
+		node.isServing, node.isAvailable, node.isRemoved, node.mustLeave, node.mayStay = false, false, true, true, false
 	}
 	for index, member := range p.members {
 		if member.Lost {
@@ -121,7 +121,7 @@ func (p *planner) removeNodes(change *membershipChange) {
 		node := &p.nodes[index]
 		mustLeave := node.mustLeave || !node.isAvailable
 		remove(index)
-		node.mustLeave = mustLeave
+		node.mustLeave, node.mayStay = mustLeave, !mustLeave
 	}
 	for _, index := range p.getIndexes(p.input.Request.Drain) {
 		remove(index)

@@ -44,6 +44,7 @@ type plannedNode struct {
 	isStuck       bool // a reversal takes slots from it
 	isDrained     bool
 	isRemoved     bool // the request takes all its slots
+	mayStay       bool // it is available, and removed only to continue an earlier plan
 	isServing     bool // it owns slots once the request is fully applied
 	lacksHeadroom bool // its headroom has limited the plan
 	movedCount    int  // slots that it gave up in this plan

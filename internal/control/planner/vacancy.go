@@ -64,6 +64,8 @@ func (p *planner) fillVacancies(change *membershipChange) {
 		})
 		if spreading, isNeeded := p.findSpreadingStandby(replaced); isNeeded {
 			standby, found = spreading, true
+			node := &p.nodes[standby]
+			node.isAvailable, node.isRemoved, node.mayStay = true, false, false
 		}
 		if !found {
 			return
