@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -15,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/control/health"
 )
@@ -58,7 +60,7 @@ func printStatus(output io.Writer, status control.Status) error {
 	if last := status.LastRotation; last != nil {
 		fmt.Fprintf(table, "last rotation\tepoch %d: %s\n", last.Epoch, describeRotation(*last))
 	}
-	for _, warning := range status.Warnings {
+	for _, warning := range slices.Concat(status.Warnings, describeFillingDisks(status.Nodes)) {
 		fmt.Fprintf(table, "warning\t%s\n", warning)
 	}
 	fmt.Fprintln(table, "\nPROCESS\tID\tSTATE\tVERSION")
@@ -124,12 +126,30 @@ func selectText(condition bool, ifTrue, ifFalse string) string {
 	return ifFalse
 }
 
+// fillingDiskUsage is the threshold of the alert GimbalDiskFilling.
+const fillingDiskUsage = 0.85
+
+func describeFillingDisks(nodes []control.NodeStatus) (warnings []string) {
+	var names []committee.NodeID
+	for _, node := range nodes {
+		if node.GetDiskUsage() > fillingDiskUsage {
+			names = append(names, node.ID)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s: the disk is over %.0f%% full", health.FormatNames("node", names), 100*fillingDiskUsage)}
+}
+
 func describeHandover(status control.Status) string {
 	text := "complete"
-	if !status.HandoverComplete {
+	if status.UncheckedSlotCount > 0 && status.UncheckedSlotCount == status.IncompleteSlotCount {
+		text = fmt.Sprintf("the nodes have yet to check %d of all %d slots in this epoch", status.UncheckedSlotCount, status.SlotCount)
+	} else if !status.HandoverComplete {
 		text = fmt.Sprintf("%d of %d moved slots done; %d of all %d slots incomplete; deadline %s",
 			status.MovedSlotCount-status.AwaitedSlotCount, status.MovedSlotCount,
-			status.IncompleteSlotCount, status.SlotCount, formatRelativeTime(status.Deadline))
+			status.IncompleteSlotCount-status.UncheckedSlotCount, status.SlotCount, formatRelativeTime(status.Deadline))
 	}
 	if status.HasRemainder {
 		text += "; another epoch follows"

@@ -44,6 +44,7 @@ var (
 	statusEndpoint      = endpoint[struct{}, Status]{"/v1/status", adminRoles, jsonFormat}
 	liveStatusEndpoint  = endpoint[struct{}, LiveStatus]{"/v1/live-status", adminRoles, jsonFormat}
 	rotateEndpoint      = endpoint[RotateRequest, RotateResult]{"/v1/rotate", adminRoles, jsonFormat}
+	withdrawalEndpoint  = endpoint[RotateRequest, RotateResult]{"/v1/withdraw-rotation", adminRoles, jsonFormat}
 	previewEndpoint     = endpoint[RotateRequest, rotation.Preview]{"/v1/preview-rotation", adminRoles, jsonFormat}
 	scheduleEndpoint    = endpoint[ScheduleChange, struct{}]{"/v1/schedule", adminRoles, jsonFormat}
 	maintenanceEndpoint = endpoint[Maintenance, struct{}]{"/v1/maintenance", adminRoles, jsonFormat}
@@ -63,6 +64,7 @@ func (c *Controller) NewHandler() http.Handler {
 	statusEndpoint.register(mux, ignoreRequest(c.GetStatus))
 	liveStatusEndpoint.register(mux, ignoreRequest(c.GetLiveStatus))
 	rotateEndpoint.register(mux, ignorePeer(c.submitRotation))
+	withdrawalEndpoint.register(mux, ignorePeer(c.withdrawRotation))
 	previewEndpoint.register(mux, ignorePeer(c.PreviewRotation))
 	scheduleEndpoint.register(mux, ignorePeer(c.ChangeSchedule))
 	maintenanceEndpoint.register(mux, ignorePeer(c.SetMaintenance))

@@ -160,6 +160,10 @@ func FuzzHeartbeat(f *testing.F) {
 
 // Bug 6144: the error said only that no controller had answered.
 func TestRotateThatTimesOutSaysThatItMayStart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for the timeout of the withdrawal")
+	}
+	t.Parallel()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()

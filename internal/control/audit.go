@@ -25,7 +25,6 @@ func (c *Controller) NewAuditHandler(output io.Writer) http.Handler {
 			c.config.Logger.Error("cannot write the audit log", append(attributes, "write_error", err)...)
 		}
 	}
-	readOnlyPaths := []string{previewEndpoint.path, checkStopEndpoint.path, backupEndpoint.path, fillAddressesEndpoint.path}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, err := identity.GetPeer(*r.TLS)
 		isStatusCall := r.URL.Path == statusEndpoint.path || r.URL.Path == liveStatusEndpoint.path || r.URL.Path == prewarmProgressEndpoint.path
@@ -42,11 +41,12 @@ func (c *Controller) NewAuditHandler(output io.Writer) http.Handler {
 			writeError(w, err)
 			return
 		}
-		attributes := []any{"operator", caller.ID, "address", r.RemoteAddr, "call", strings.TrimPrefix(r.URL.Path, "/v1/")}
+		name, isReadOnly := describeCall(r.URL.Path, request)
+		attributes := []any{"operator", caller.ID, "address", r.RemoteAddr, "call", name}
 		if json.Valid(request) {
 			attributes = append(attributes, "request", json.RawMessage(request))
 		}
-		if !slices.Contains(readOnlyPaths, r.URL.Path) {
+		if !isReadOnly {
 			writeRecord(r, "operator call started", attributes)
 		}
 		r.Body = io.NopCloser(bytes.NewReader(request))
@@ -58,6 +58,20 @@ func (c *Controller) NewAuditHandler(output io.Writer) http.Handler {
 		}
 		writeRecord(r, "operator call", attributes)
 	})
+}
+
+// describeCall names a call for the audit log. Two endpoints also serve commands that only read.
+func describeCall(path string, request []byte) (name string, isReadOnly bool) {
+	var backup backupRequest
+	var change PolicyChange
+	switch {
+	case path == backupEndpoint.path && backupEndpoint.format.unmarshal(request, &backup) == nil && backup.IsLookup:
+		return "read-state", true
+	case path == policyEndpoint.path && policyEndpoint.format.unmarshal(request, &change) == nil && change.isEmpty():
+		return "read-policy", true
+	}
+	readOnlyPaths := []string{previewEndpoint.path, checkStopEndpoint.path, backupEndpoint.path, fillAddressesEndpoint.path}
+	return strings.TrimPrefix(path, "/v1/"), slices.Contains(readOnlyPaths, path)
 }
 
 // recordingWriter keeps the status of a response, and its body if that is an error.

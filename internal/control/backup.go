@@ -15,6 +15,8 @@ const maxSkippedRangeCount = 64
 type backupRequest struct {
 	// AllowsUnrecovered accepts the stored state of a leader whose recovery has stalled.
 	AllowsUnrecovered bool `cbor:"1,keyasint,omitempty"`
+	// IsLookup tells the audit log that a command only needs the committee or the admins.
+	IsLookup bool `cbor:"2,keyasint,omitempty"`
 }
 
 // GetBackup returns the whole state of the controllers as signed documents. It holds no secret.

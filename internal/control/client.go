@@ -104,13 +104,7 @@ func (c *Client) GetLiveStatus(ctx context.Context) (LiveStatus, error) {
 
 // Rotate is Controller.Rotate. It rotates once even if the leader changes meanwhile.
 func (c *Client) Rotate(ctx context.Context, request RotateRequest) (RotateResult, error) {
-	result, err := repeatRotateRequest(ctx, request, func(ctx context.Context, request RotateRequest) (RotateResult, error) {
-		return rotateEndpoint.callWithRetries(ctx, c, request)
-	})
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errors.Join(err, errors.New("the rotation may still start: check `gimbal status` before repeating it"))
-	}
-	return result, err
+	return repeatRotateRequest(ctx, request, rotateEndpoint.bindClient(c), withdrawalEndpoint.bindClient(c))
 }
 
 // PreviewRotation calls Controller.PreviewRotation.
@@ -152,12 +146,12 @@ func (c *Client) GetBackup(ctx context.Context) (membership.Documents, error) {
 
 // GetCommittee returns the leader's committee.
 func (c *Client) GetCommittee(ctx context.Context) (*committee.Committee, error) {
-	return c.requestCommittee(ctx, backupRequest{})
+	return c.requestCommittee(ctx, backupRequest{IsLookup: true})
 }
 
 // GetStoredCommittee is GetCommittee, but the result may be outdated while the leader hears too few nodes.
 func (c *Client) GetStoredCommittee(ctx context.Context) (*committee.Committee, error) {
-	return c.requestCommittee(ctx, backupRequest{AllowsUnrecovered: true})
+	return c.requestCommittee(ctx, backupRequest{AllowsUnrecovered: true, IsLookup: true})
 }
 
 // GetEnrollmentEpoch returns the epoch for a grant of peer that changes no committee. It fails while a queued
@@ -175,7 +169,7 @@ func (c *Client) GetEnrollmentEpoch(ctx context.Context, peer identity.Peer) (ui
 
 // getStoredSnapshot returns the leader's state, which may be outdated while it hears too few nodes.
 func (c *Client) getStoredSnapshot(ctx context.Context) (*snapshot, error) {
-	documents, err := backupEndpoint.callWithRetries(ctx, c, backupRequest{AllowsUnrecovered: true})
+	documents, err := backupEndpoint.callWithRetries(ctx, c, backupRequest{AllowsUnrecovered: true, IsLookup: true})
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +202,10 @@ func (c *Client) WaitForStatus(ctx context.Context, isReached func(Status) bool)
 			return status, errors.Join(ctx.Err(), err)
 		}
 	}
+}
+
+func (e endpoint[Request, Reply]) bindClient(c *Client) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (Reply, error) { return e.callWithRetries(ctx, c, request) }
 }
 
 // callWithRetries repeats the call while some controller answers that it cannot serve it yet.

@@ -4,9 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 )
+
+// maxStateSize leaves room for the envelopes of a request to etcd and of a message of the control API.
+const maxStateSize = maxMessageSize - 256<<10
+
+var errStateTooLarge = newInvalidError("the controllers' state would exceed its limit of %d bytes", maxStateSize)
 
 // commitState lets edit modify a copy of the current snapshot, stores the result and then publishes it.
 // edit runs without the mutex. No other commit intervenes, except inside runPlanner. A store failure ends the term.
@@ -66,9 +72,13 @@ func (l *leaderState) commitPolicy(edit func(next *snapshot) error) error {
 		next.signCheckpoint(l.config.ClusterKey)
 	}
 
+	data, err := l.encodeState(next, previous)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(l.ctx, storeTimeout)
 	defer cancel()
-	version, err := l.config.StateStore.CompareAndSwap(ctx, l.storeVersion, codec.Marshal(next.documents))
+	version, err := l.config.StateStore.CompareAndSwap(ctx, l.storeVersion, data)
 	if err != nil {
 		err = fmt.Errorf("%w: store the state: %w", ErrUnavailable, err)
 		l.cancel(err)
@@ -79,4 +89,24 @@ func (l *leaderState) commitPolicy(edit func(next *snapshot) error) error {
 	defer l.mutex.Unlock()
 	l.publishLocked(next)
 	return nil
+}
+
+// encodeState returns the value of next for the StateStore. It drops an earlier announcement to make room: that only lets
+// the next owners copy early, and must not delay a block or an epoch.
+func (l *leaderState) encodeState(next, previous *snapshot) ([]byte, error) {
+	data := codec.Marshal(next.documents)
+	wasAnnounced := next.Rotation != nil && previous.Rotation != nil && previous.Rotation.Announced != nil &&
+		slices.Equal(next.Rotation.RequestIDs, previous.Rotation.RequestIDs)
+	if len(data) > maxStateSize && wasAnnounced {
+		l.config.Logger.Warn("dropping the announcement of a rotation, because the state is too large", "byte_count", len(data))
+		if next.Rotation.Announced = nil; next.isRecovered {
+			next.revision++
+		}
+		next.signCheckpoint(l.config.ClusterKey)
+		data = codec.Marshal(next.documents)
+	}
+	if len(data) > maxStateSize {
+		return nil, fmt.Errorf("%w by %d", errStateTooLarge, len(data)-maxStateSize)
+	}
+	return data, nil
 }

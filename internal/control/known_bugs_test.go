@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/planner"
@@ -160,7 +159,6 @@ func TestLeaderChangeKeepsTheEvictionTimeoutOfAnUnreachableNode(t *testing.T) {
 }
 
 func TestRotationWhoseCallerHasTimedOutDoesNotStart(t *testing.T) {
-	knownbug.ExpectFailure(t, 6144)
 	runClusterTest(t, 4, 0, nil, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Minute)
 		for _, process := range c.processes {

@@ -86,9 +86,7 @@ func sumOverNodes(getValue func(NodeStatus) float64) func(Status) float64 {
 
 func getMaxDiskUsage(status Status) (ratio float64) {
 	for _, node := range status.Nodes {
-		if node.TotalBytes > 0 { // Other files may fill the disk too.
-			ratio = max(ratio, 1-float64(node.FreeBytes)/float64(node.TotalBytes))
-		}
+		ratio = max(ratio, node.GetDiskUsage())
 	}
 	return ratio
 }

@@ -120,7 +120,7 @@ func (c *Controller) ChangePolicy(ctx context.Context, change PolicyChange) (Pol
 	for _, token := range policy.Tokens {
 		listing.Tokens = append(listing.Tokens, token.ApplyDefaults())
 	}
-	if len(policy.Blocklist) <= maxSmallBlockedCount || change.isRestriction() && !change.removesAccess() {
+	if len(policy.Blocklist) <= maxSmallBlockedCount || change.isEmpty() {
 		listing.Blocked = append(listing.Blocked, policy.Blocklist...)
 	}
 	slices.SortFunc(listing.Tokens, func(a, b membership.Token) int { return strings.Compare(a.Name, b.Name) })

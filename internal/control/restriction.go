@@ -93,6 +93,8 @@ func (c PolicyChange) isRestriction() bool {
 	return len(c.Unblock) == 0 && c.AddToken == nil && c.AddIssuer == nil
 }
 
+func (c PolicyChange) isEmpty() bool { return c.isRestriction() && !c.removesAccess() }
+
 func (c PolicyChange) removesAccess() bool {
 	return len(c.Block)+len(c.RevokeTokens)+len(c.RevokeIssuers) > 0
 }

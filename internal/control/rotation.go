@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -48,9 +49,10 @@ func (r *pendingRotation) getRequest() planner.Request {
 // isScheduled is false for nil.
 func (r *pendingRotation) isScheduled() bool { return r != nil && len(r.RequestIDs) == 0 }
 
-// Rotate starts the next epoch after request.Notice, and returns once it has started.
+// Rotate starts the next epoch after request.Notice, and returns once it has started. If it fails or times out, it withdraws
+// the rotation. The cancellation of ctx withdraws nothing.
 func (c *Controller) Rotate(ctx context.Context, request RotateRequest) (RotateResult, error) {
-	return repeatRotateRequest(ctx, request, c.submitRotation)
+	return repeatRotateRequest(ctx, request, c.submitRotation, c.withdrawRotation)
 }
 
 // PreviewRotation returns what request would do if its epoch started now. It changes nothing.
@@ -85,34 +87,65 @@ func (c *Controller) admitRotation(ctx context.Context, request RotateRequest) (
 // submitRotation queues the rotation unless it is known, and waits for it for a bounded time.
 func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) (RotateResult, error) {
 	t, requested, err := c.admitRotation(ctx, request)
-	if err == nil {
-		err = t.commitState(func(next *snapshot) error {
-			return t.runPlanner(next, func() error { return t.scheduler.queueRotation(next, requested) })
-		})
-	}
 	if err != nil {
 		return RotateResult{}, err
 	}
+	// The plan may outlast this call. The client's repetition then joins it.
+	deadline := time.Now().Add(callTimeout)
+	queueRotation := func() (any, error) { return nil, t.scheduler.queueRotation(requested) }
+	select {
+	case queued := <-t.scheduler.requestGroup.DoChan(fmt.Sprint(request.RequestID), queueRotation):
+		if queued.Err != nil {
+			return RotateResult{}, queued.Err
+		}
+	case <-time.After(callTimeout):
+		return RotateResult{}, nil
+	case <-ctx.Done():
+		return RotateResult{}, ctx.Err()
+	}
 	var outcome startedRotation
-	var summary *rotation.Summary
-	var isAnswered, isStalled bool
-	_, err = t.waitUntil(ctx, callTimeout, func() bool {
+	isAnswered, err := t.waitUntil(ctx, time.Until(deadline), func() (isAnswered bool) {
 		outcome, isAnswered = t.current.findOutcome(request.RequestID)
-		summary = t.current.LastRotation
 		return isAnswered
 	})
 	t.mutex.Lock()
-	isStalled = t.isRotationDueLocked(t.current) && !t.replication.isReplicatedLocked()
+	isStalled := t.isRotationDueLocked(t.current) && !t.replication.isReplicatedLocked()
 	t.mutex.Unlock()
 	switch {
 	case outcome.IsCancelled:
 		return RotateResult{}, newInvalidError("the rotation was cancelled by a pause of the schedule")
 	case err == nil && !isAnswered && isStalled:
-		return RotateResult{}, fmt.Errorf("%w: the rotation is queued until enough nodes are up", ErrUnavailable)
-	case summary == nil || summary.Epoch != outcome.Epoch:
-		summary = nil
+		return RotateResult{}, fmt.Errorf("%w: too few nodes are up to start the rotation", ErrUnavailable)
 	}
-	return RotateResult{Epoch: outcome.Epoch, Summary: summary}, err
+	return t.getSnapshot().describeOutcome(outcome), err
+}
+
+// withdrawRotation ensures that request starts no epoch from now on, even if it has yet to arrive. It returns the epoch
+// that the request has started already, if any.
+func (c *Controller) withdrawRotation(ctx context.Context, request RotateRequest) (result RotateResult, _ error) {
+	err := c.editState(ctx, 0, func(next *snapshot, _ time.Time) error {
+		if outcome, isAnswered := next.findOutcome(request.RequestID); isAnswered {
+			result = next.describeOutcome(outcome)
+			return nil
+		}
+		next.addOutcome(startedRotation{RequestID: request.RequestID, IsCancelled: true})
+		if pending := next.Rotation; pending != nil && slices.Contains(pending.RequestIDs, request.RequestID) {
+			// Another caller may still wait for the same rotation.
+			pending.RequestIDs = slices.DeleteFunc(pending.RequestIDs, func(id uint64) bool { return id == request.RequestID })
+			if len(pending.RequestIDs) == 0 {
+				next.Rotation = nil
+			}
+		}
+		return nil
+	})
+	return result, err
+}
+
+func (s *state) describeOutcome(outcome startedRotation) RotateResult {
+	if s.LastRotation != nil && s.LastRotation.Epoch == outcome.Epoch {
+		return RotateResult{Epoch: outcome.Epoch, Summary: s.LastRotation}
+	}
+	return RotateResult{Epoch: outcome.Epoch}
 }
 
 func (r *pendingRotation) validate() error {
@@ -152,9 +185,13 @@ func (s *snapshot) finishRotation(plan epochPlan) {
 // answerRotationRequests removes the pending rotation, and gives its requests the outcome.
 func (s *state) answerRotationRequests(outcome startedRotation) {
 	for _, outcome.RequestID = range s.Rotation.RequestIDs {
-		s.StartedRotations = append(s.StartedRotations, outcome)
+		s.addOutcome(outcome)
 	}
-	s.Rotation, s.StartedRotations = nil, keepLast(s.StartedRotations, maxRememberedRequestCount)
+	s.Rotation = nil
+}
+
+func (s *state) addOutcome(outcome startedRotation) {
+	s.StartedRotations = keepLast(append(s.StartedRotations, outcome), maxRememberedRequestCount)
 }
 
 // findOutcome returns the epoch that the request started, or that it was cancelled.
@@ -170,14 +207,25 @@ func keepLast[T any](items []T, count int) []T {
 	return items[max(0, len(items)-count):]
 }
 
-// repeatRotateRequest calls submit with one request ID until the rotation has started.
+// repeatRotateRequest calls submit with one request ID until the rotation has started. After a failure it calls withdraw,
+// so that an operator who repeats the command does not rotate twice.
 func repeatRotateRequest(
-	ctx context.Context, request RotateRequest, submit func(context.Context, RotateRequest) (RotateResult, error),
-) (RotateResult, error) {
+	ctx context.Context, request RotateRequest, submit, withdraw func(context.Context, RotateRequest) (RotateResult, error),
+) (result RotateResult, err error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Uint64())
-	for {
-		if result, err := submit(ctx, request); err != nil || result.Epoch != 0 {
-			return result, err
-		}
+	for err == nil && result.Epoch == 0 {
+		result, err = submit(ctx, request)
 	}
+	if err == nil || errors.Is(err, ErrInvalid) || errors.Is(ctx.Err(), context.Canceled) {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	switch withdrawn, withdrawalError := withdraw(ctx, request); {
+	case withdrawalError != nil:
+		return result, errors.Join(err, errors.New("the rotation may still start: check `gimbal status` before repeating it"))
+	case withdrawn.Epoch != 0:
+		return withdrawn, nil
+	}
+	return result, errors.Join(err, errors.New("the rotation will not start"))
 }

@@ -2,16 +2,24 @@ package control
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control/planner"
 )
 
-// announcementRetryDelay separates the attempts to announce a scheduled rotation.
-const announcementRetryDelay = time.Second
+// The attempts to announce a scheduled rotation are separated by announcementRetryDelay at least, and by announcementRetryFactor
+// times their duration, because the term does nothing else meanwhile.
+const (
+	announcementRetryDelay  = time.Second
+	announcementRetryFactor = 4
+)
 
 // ScheduleChange pauses or resumes the scheduled rotations.
 type ScheduleChange struct {
@@ -93,8 +101,10 @@ type rotationScheduler struct {
 	*leaderState
 
 	planner *epochPlanner
-	// announcedAt is the latest attempt to announce a scheduled rotation. Only the term's goroutine uses it.
-	announcedAt time.Time
+	// requestGroup runs queueRotation once for the concurrent calls with one request ID.
+	requestGroup singleflight.Group
+	// announcementRetryTime is the earliest next attempt to announce a scheduled rotation. Only the term's goroutine uses it.
+	announcementRetryTime time.Time
 }
 
 // advanceSchedule keeps the schedule current, queues its rotation when the notice period begins, and announces it.
@@ -120,50 +130,72 @@ func (r *rotationScheduler) advanceSchedule(current *snapshot) error {
 // announceScheduledRotation plans the queued rotation once the previous handover is over. If that takes until the
 // rotation is due, it starts without notice.
 func (r *rotationScheduler) announceScheduledRotation(current *snapshot) error {
-	pending := current.Rotation
-	if !pending.isScheduled() || pending.Announced != nil || time.Since(r.announcedAt) < announcementRetryDelay {
+	pending, startTime := current.Rotation, time.Now()
+	if !pending.isScheduled() || pending.Announced != nil || startTime.Before(r.announcementRetryTime) {
 		return nil
 	}
-	r.announcedAt = time.Now()
+	defer func() {
+		r.announcementRetryTime = time.Now().Add(max(announcementRetryDelay, announcementRetryFactor*time.Since(startTime)))
+	}()
 	if !r.describeCluster(r.observeNodes(current)).IsHandoverOver() {
 		return nil
 	}
-	return r.commitState(func(next *snapshot) error {
-		if !next.Rotation.isScheduled() {
-			return nil
+	// The epoch validates each announced move, so the plan needs no lock.
+	plan, err := r.planner.planEpoch(current, pending)
+	if err != nil || len(plan.Moves) == 0 {
+		return nil //nolint:nilerr // The epoch reports the error.
+	}
+	err = r.commitState(func(next *snapshot) error {
+		if next.Rotation.isScheduled() && next.committee == current.committee {
+			next.Rotation.setAnnouncement(plan)
 		}
-		return r.runPlanner(next, func() error {
-			if plan, err := r.planner.planEpoch(next, next.Rotation); err == nil && len(plan.Moves) > 0 {
-				next.Rotation.setAnnouncement(plan)
-			}
-			return nil
-		})
+		return nil
 	})
-}
-
-// queueRotation replaces a rotation that is still in its notice period, and answers its requests too.
-func (r *rotationScheduler) queueRotation(next *snapshot, requested *pendingRotation) error {
-	requestID, pending := requested.RequestIDs[0], next.Rotation
-	_, isAnswered := next.findOutcome(requestID)
-	if isAnswered || pending != nil && slices.Contains(pending.RequestIDs, requestID) {
+	if errors.Is(err, errStateTooLarge) {
+		r.config.Logger.Warn("cannot announce the scheduled rotation", "error", err)
 		return nil
 	}
-	r.mutex.Lock()
-	isDue := r.isRotationDueLocked(next)
-	r.mutex.Unlock()
-	if isDue || !next.isRecovered {
-		return errRotationStarting
+	return err
+}
+
+// queueRotation replaces a rotation that is still in its notice period, and answers its requests too. It plans without a lock.
+func (r *rotationScheduler) queueRotation(requested *pendingRotation) error {
+	current, requestID := r.getSnapshot(), requested.RequestIDs[0]
+	if isNew, err := r.checkRotationRequest(current, requestID); !isNew {
+		return err
 	}
-	plan, err := r.planner.planRequestedRotation(next, requested)
+	plan, err := r.planner.planRequestedRotation(current, requested)
 	if err != nil {
 		return err
 	}
 	if requested.Notice > 0 {
 		requested.setAnnouncement(plan)
 	}
-	if pending != nil {
-		requested.RequestIDs = keepLast(append(pending.RequestIDs, requestID), maxRememberedRequestCount)
+	err = r.commitState(func(next *snapshot) error {
+		if isNew, err := r.checkRotationRequest(next, requestID); !isNew {
+			return err
+		}
+		if pending := next.Rotation; pending != nil {
+			requested.RequestIDs = keepLast(append(pending.RequestIDs, requestID), maxRememberedRequestCount)
+		}
+		next.Rotation = requested
+		return nil
+	})
+	if errors.Is(err, errStateTooLarge) {
+		return fmt.Errorf("%w: rotate a smaller fraction, or without a notice", err)
 	}
-	next.Rotation = requested
-	return nil
+	return err
+}
+
+// checkRotationRequest reports whether s lacks the request, and can queue it.
+func (r *rotationScheduler) checkRotationRequest(s *snapshot, requestID uint64) (isNew bool, _ error) {
+	if _, isAnswered := s.findOutcome(requestID); isAnswered || s.Rotation != nil && slices.Contains(s.Rotation.RequestIDs, requestID) {
+		return false, nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRotationDueLocked(s) || !s.isRecovered {
+		return false, errRotationStarting
+	}
+	return true, nil
 }

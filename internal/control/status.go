@@ -137,6 +137,9 @@ func (s *Status) countSlots(o observation, input health.Input) (incompleteCounts
 			if !owner.isSlotComplete(partition, shard) || owner.hasLostBlob(partition, shard) {
 				s.IncompleteSlotCount++
 				incompleteCounts[slot.Owner]++
+				if verdict := &s.Partitions[partition]; owner.isSlotAwaited(partition, shard) && !verdict.Failed.Has(shard) && !verdict.Moving.Has(shard) {
+					s.UncheckedSlotCount++
+				}
 			}
 			if !isMoved(slot) {
 				continue

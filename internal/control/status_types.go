@@ -60,6 +60,8 @@ type Status struct {
 	PartitionCount      int `json:"partition_count"`
 	SlotCount           int `json:"slot_count"`
 	IncompleteSlotCount int `json:"incomplete_slot_count"`
+	// UncheckedSlotCount counts the incomplete slots that show no fault, and that their owner has yet to check in this epoch.
+	UncheckedSlotCount int `json:"unchecked_slot_count"`
 	// MovedSlotCount counts the slots that have sources or a new owner. AwaitedSlotCount counts
 	// those of them that their owner has not yet completed in this epoch.
 	MovedSlotCount   int `json:"moved_slot_count"`
@@ -106,6 +108,15 @@ type NodeStatus struct {
 
 // IsBeingRemoved reports whether an epoch will unregister the node once it is no longer needed.
 func (n NodeStatus) IsBeingRemoved() bool { return slices.Contains(n.Flags, flagRemoved) }
+
+// GetDiskUsage returns the share of the node's file system that is unavailable to new pairs, or 0 if that is unknown.
+// Other files may fill the disk too.
+func (n NodeStatus) GetDiskUsage() float64 {
+	if n.TotalBytes <= 0 {
+		return 0
+	}
+	return 1 - float64(n.FreeBytes)/float64(n.TotalBytes)
+}
 
 // CanCatchUp reports whether the node can store the pairs that it lacks.
 func (n NodeStatus) CanCatchUp() bool {

@@ -1,8 +1,9 @@
-# Bug 6144: a `rotate` that times out does not say that it may still start
+# Bug 6144: a `rotate` that times out still starts
 
-- **Status:** open. Only the message is fixed: the rotation still starts.
 - **Found by** [bug 6140](bug-6140-rotate-times-out-with-four-shards.md). The error was "no leading controller answered", while the leader was planning.
-- **Cause.** The leader queues a rotation whether or not its caller still waits. An operator who repeats the command can so start two.
-- **Fix.** The error says to check `gimbal status` first. The client cannot know the outcome, since the reply itself may be what was lost.
-- **Test.** `TestRotateThatTimesOutSaysThatItMayStart`. `TestRotationWhoseCallerHasTimedOutDoesNotStart` is an expected failure.
-- **Possible fix for the rest.** Withdraw a queued rotation once all its callers have left, and let a repeated command reuse the request's ID.
+- **Cause.** The call did not answer during the plan, and the leader queued the rotation whether or not its caller still waited. An operator who repeated the command could so start two.
+- **Fix.** A call answers within 5 s, and its repetition joins the running plan. After any failure but a refusal or an interrupt, the client withdraws its request ID.
+  The leader records that ID as cancelled, or names the epoch that it has started. Only if the withdrawal fails too does the error say that the rotation may still start.
+- **Rejected.** Withdrawing when the connection closes would cancel an interrupted `rotate --notice`, which the manual says continues.
+- **Test.** `TestRotationWhoseCallerHasTimedOutDoesNotStart`, `TestRotationThatIsWithdrawnDuringItsPlanDoesNotStart`, `TestRotateRepliesAndPlansOnceDuringASlowPlan`, `TestRotateThatTimesOutSaysThatItMayStart`.
+- **Cost.** A failure takes up to 5 s longer. A rotation that fails for lack of nodes no longer stays queued.

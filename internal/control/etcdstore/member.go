@@ -129,7 +129,7 @@ func (s *Store) runMember(ctx context.Context, generation string) error {
 			return err
 		}
 	}
-	member, err := embed.StartEtcd(s.newEtcdConfig(generation))
+	member, err := s.startEtcd(s.newEtcdConfig(generation))
 	if err != nil {
 		return fmt.Errorf("start etcd in %s: %w", s.getLogDirectory(), err)
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -133,7 +132,7 @@ func (s *Store) extractValue(ctx context.Context, directory, generation string) 
 	config := s.newEtcdConfig(generation)
 	config.Dir, config.ForceNewCluster, config.ListenPeerUrls, config.PeerTLSInfo = directory, true, nil, transport.TLSInfo{}
 	config.TickMs, config.ElectionMs = 10, 100
-	member, err := embed.StartEtcd(config)
+	member, err := s.startEtcd(config)
 	if err != nil {
 		return nil, err
 	}

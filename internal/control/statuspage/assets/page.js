@@ -76,8 +76,11 @@ function renderHandover(status) {
       `${formatCount(doneCount)} of ${formatCount(status.moved_slot_count)} slots`,
       `${missingText} · due ${formatTime(status.deadline)}`,
     ];
+  } else if (status.unchecked_slot_count > 0 && status.unchecked_slot_count === status.incomplete_slot_count) {
+    texts = ["Checking", `${formatCount(status.unchecked_slot_count)} slots not yet checked in this epoch`];
   } else if (!status.handover_complete) {
-    texts = ["Incomplete", `${formatCount(status.incomplete_slot_count)} slots down or behind · ${missingText}`];
+    const behindCount = status.incomplete_slot_count - (status.unchecked_slot_count ?? 0);
+    texts = ["Incomplete", `${formatCount(behindCount)} slots down or behind · ${missingText}`];
   }
   setText(getElement("handover"), texts[0]);
   setText(getElement("handover-detail"), texts[1]);
