@@ -291,7 +291,7 @@ func runSeededTests(t *testing.T, test func(*testing.T, *testCluster, *rand.Rand
 func requestRotation(t *testing.T, controller *Controller) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	_, _ = controller.Rotate(ctx, RotateRequest{Fraction: 0.2})
+	_, _ = controller.Rotate(ctx, RotateRequest{RequestID: rand.Uint64(), Fraction: 0.2})
 }
 
 // Random earlier disks of the controller are restored while epochs turn and two nodes are cut

@@ -24,7 +24,7 @@ var errRotationStarting = fmt.Errorf("%w: another rotation is starting", ErrUnav
 
 // RotateRequest asks for the next epoch.
 type RotateRequest struct {
-	// RequestID makes the request idempotent. If it is 0, Rotate chooses one.
+	// RequestID makes the request idempotent. If it is 0, Rotate chooses one, and withdraws the rotation after a failure.
 	RequestID uint64 `json:"request_id,omitempty"`
 	// Mode defaults to replace, which reshuffles when no standby node is available or draining.
 	Mode planner.Mode `json:"mode,omitempty"`
@@ -49,8 +49,7 @@ func (r *pendingRotation) getRequest() planner.Request {
 // isScheduled is false for nil.
 func (r *pendingRotation) isScheduled() bool { return r != nil && len(r.RequestIDs) == 0 }
 
-// Rotate starts the next epoch after request.Notice, and returns once it has started. If it fails or times out, it withdraws
-// the rotation. The cancellation of ctx withdraws nothing.
+// Rotate starts the next epoch after request.Notice, and returns once it has started. The cancellation of ctx withdraws nothing.
 func (c *Controller) Rotate(ctx context.Context, request RotateRequest) (RotateResult, error) {
 	return repeatRotateRequest(ctx, request, c.submitRotation, c.withdrawRotation)
 }
@@ -207,16 +206,17 @@ func keepLast[T any](items []T, count int) []T {
 	return items[max(0, len(items)-count):]
 }
 
-// repeatRotateRequest calls submit with one request ID until the rotation has started. After a failure it calls withdraw,
-// so that an operator who repeats the command does not rotate twice.
+// repeatRotateRequest calls submit with one request ID until the rotation has started. If it has chosen that ID, it
+// calls withdraw after a failure, so that an operator who repeats the command does not rotate twice.
 func repeatRotateRequest(
 	ctx context.Context, request RotateRequest, submit, withdraw func(context.Context, RotateRequest) (RotateResult, error),
 ) (result RotateResult, err error) {
+	isRepeatable := request.RequestID != 0
 	request.RequestID = cmp.Or(request.RequestID, rand.Uint64())
 	for err == nil && result.Epoch == 0 {
 		result, err = submit(ctx, request)
 	}
-	if err == nil || errors.Is(err, ErrInvalid) || errors.Is(ctx.Err(), context.Canceled) {
+	if err == nil || isRepeatable || errors.Is(err, ErrInvalid) || errors.Is(ctx.Err(), context.Canceled) {
 		return result, err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)

@@ -143,7 +143,7 @@ func (r *rotationScheduler) announceScheduledRotation(current *snapshot) error {
 	// The epoch validates each announced move, so the plan needs no lock.
 	plan, err := r.planner.planEpoch(current, pending)
 	if err != nil || len(plan.Moves) == 0 {
-		return nil //nolint:nilerr // The epoch reports the error.
+		return nil // The epoch reports the error.
 	}
 	err = r.commitState(func(next *snapshot) error {
 		if next.Rotation.isScheduled() && next.committee == current.committee {
