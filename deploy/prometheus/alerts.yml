@@ -110,6 +110,13 @@ groups:
         annotations:
           summary: Rotations are paused or too small, or a failed node has no replacement.
           runbook: docs/runbooks.md#gimbalrotationlimited
+      - alert: GimbalDomainOverloaded
+        expr: max(gimbal_controller_has_overloaded_domain) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The outage of one host or zone would stop writes.
+          runbook: docs/runbooks.md#gimbaldomainoverloaded
       - alert: GimbalCertificateExpiring
         expr: gimbal_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -130,6 +130,16 @@ tests:
           - {labels: '{alertname="GimbalFilesSetAside"}', value: 1}
           - {labels: '{alertname="GimbalStreamsReset"}', value: 1}
 
+  - name: a zone that stays above f shards alerts
+    interval: 1m
+    input_series:
+      - {series: gimbal_controller_has_overloaded_domain, values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname="GimbalDomainOverloaded"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="GimbalDomainOverloaded"}', value: 1}
+
   - name: a forgotten pause alerts
     interval: 1m
     input_series:
