@@ -49,3 +49,19 @@ func TestCutOffGatewayTellsOnlyABalancerToTryAnother(t *testing.T) {
 		})
 	})
 }
+
+// Bug 8291. No read shows nginx that the gateway is paused.
+func TestLoadBalancerRecipesMoveDeletionsFromAPausedGateway(t *testing.T) {
+	runWithLoadBalancers(t, func(t *testing.T, c *localCluster, url string) {
+		arguments := []string{"delete", "--gateway", url, "--token", c.Token}
+		for _, content := range c.getGateway(1).putBlobs(t, 12) {
+			arguments = append(arguments, content.getID())
+		}
+		require.NoError(t, syscall.Kill(c.Gateways[0].PID, syscall.SIGSTOP))
+		defer killProcess(t, c.Gateways[0])
+		waitUntil(t, func(collect *assert.CollectT) {
+			result := runCommand(t, "", arguments...)
+			require.NoError(collect, result.err, result.stderr)
+		})
+	})
+}
