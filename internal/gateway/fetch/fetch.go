@@ -90,6 +90,9 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
+	if r.isLate && !isStarted {
+		return nil, admission.ErrOverloaded
+	}
 	delegated, err := r.delegateMiss(run)
 	if err != nil {
 		return nil, err

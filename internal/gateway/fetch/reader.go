@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/trial"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
@@ -107,6 +108,7 @@ type Reader struct {
 	// onLeftWindow, unless nil, is called for the first awaited fetch that leaves the admission window, and then cleared.
 	onLeftWindow func(*fetch)
 
+	isLate     bool
 	isForPeer  bool // the read is another gateway's or an edge's
 	isForEdge  bool
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
@@ -125,8 +127,17 @@ type Reader struct {
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
 func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 	shard := &s.shards[request.ID[len(request.ID)-1]]
+	isLate := trial.D > 0 && request.RequestAge > time.Duration(trial.D)*time.Millisecond
+	if now := int64(time.Since(s.creationTime)); !isLate && request.RequestAge < 200*time.Millisecond && trial.F == 0 {
+		s.promptTime.Store(now)
+	} else if isLate {
+		if last := s.lateTime.Swap(now); now-last > int64(time.Second) {
+			s.promptTime.Store(now)
+		}
+		isLate = now-s.promptTime.Load() >= int64(trial.G)*int64(time.Millisecond)
+	}
 	request.RequestAge = min(request.RequestAge, maxRequestAge)
-	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout - request.RequestAge}
+	return &Reader{isLate: isLate, fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout - request.RequestAge}
 }
 
 // Close releases what the read holds.
@@ -154,11 +165,14 @@ func (r *Reader) KeepForRetry() {
 // Open returns once the response may start: with all its stripes if it has at most MaxBufferedSize bytes, and
 // otherwise with the first. Its errors include liveness.ErrNotFound, admission.ErrOverloaded and ErrTimeout.
 func (r *Reader) Open() (liveness.Result, error) {
+	if r.isLate && trial.E > 0 {
+		return liveness.Result{}, admission.ErrOverloaded
+	}
 	err := r.prepareResponse()
 	if errors.Is(err, errNotApplicable) {
 		err = r.repeatPreparation()
 	}
-	if errors.Is(err, admission.ErrOverloaded) {
+	if errors.Is(err, admission.ErrOverloaded) && !r.isLate {
 		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime.Add(-r.request.RequestAge))
 	}
 	if err == nil && (r.result.Record.Size != r.record.Size || r.record.Size == 0 && r.request.ID != emptyBlobID) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vanterra/gimbal/internal/base/trial"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/transport/http2frame"
 	"github.com/vanterra/gimbal/internal/transport/presence"
@@ -137,7 +138,7 @@ func (s *Server) Serve() {
 	for _, general := range []protocolServer{s.http1, s.http2} {
 		go func() { _ = general.Serve(streamListener{s, general.streams}) }() // It fails only after Close.
 	}
-	for {
+	for n := 0; ; {
 		socket, err := s.listener.AcceptConn()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -147,6 +148,9 @@ func (s *Server) Serve() {
 			time.Sleep(acceptRetryDelay)
 		} else if c := s.connections.addConnection(socket); c != nil {
 			go s.serveConnection(c)
+			if n++; trial.B > 0 && n%trial.B == 0 {
+				runtime.Gosched()
+			}
 		}
 	}
 }

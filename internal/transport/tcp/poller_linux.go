@@ -158,3 +158,11 @@ func (c *Conn) RunPolledReader(read func()) {
 	r.mutex.Unlock()
 	finish() // The rest of read runs here, and waits through the Go runtime.
 }
+
+// RunReadyReaders runs the polled readers that have input, on the caller's goroutine.
+func RunReadyReaders() {
+	if p, err := getPoller(); err == nil {
+		p.workerCount.Add(1)
+		p.runWorker()
+	}
+}
