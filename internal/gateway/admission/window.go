@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vanterra/gimbal/internal/base/ewma"
-	"github.com/vanterra/gimbal/internal/base/trial"
 )
 
 const (
@@ -53,9 +52,6 @@ func (l *Limiter) SetRoundTrip(roundTrip time.Duration) {
 
 // getMinFetchCount spares a burst the round trips in which the window would grow, unless reads are being refused.
 func (l *Limiter) getMinFetchCount(now time.Time) int {
-	if trial.C > 0 {
-		return trial.C
-	}
 	if l.isOverloaded(now) {
 		return minFetchCount
 	}

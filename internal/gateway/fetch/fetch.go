@@ -90,7 +90,7 @@ func (r *Reader) createFetch(run stripeRun, isStarted bool) (*fetch, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
-	if r.isLate && !isStarted {
+	if !isStarted && r.request.RequestAge >= maxRequestAge {
 		return nil, admission.ErrOverloaded
 	}
 	delegated, err := r.delegateMiss(run)

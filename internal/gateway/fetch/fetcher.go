@@ -93,10 +93,11 @@ type Fetcher struct {
 	// changeTimes has, by a hash of the blob ID, 1 + the time from creationTime to the last call of Invalidate, or 0.
 	changeTimes [changeBucketCount]atomic.Int64
 	// pinnedBytes is the size of the stripes whose writes may block.
-	pinnedBytes, promptTime, lateTime atomic.Int64
-	deletions                         liveness.Deletions
-	delegations                       delegationTable
-	fetchCount                        atomic.Uint64
+	pinnedBytes    atomic.Int64
+	requestBacklog requestBacklog
+	deletions      liveness.Deletions
+	delegations    delegationTable
+	fetchCount     atomic.Uint64
 	// nodeTime is the mean duration of recent fetches from the nodes, and usualNodeTime its value without a backlog.
 	nodeTime, usualNodeTime ewma.AtomicDuration
 	// nodeFetchTime is Request.NodeFetchTime, as the time since creationTime.

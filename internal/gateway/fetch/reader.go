@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
@@ -27,9 +26,6 @@ var errNotApplicable = errors.New("the outcome of a joined fetch does not apply"
 var errForgedSize = errors.New("the size in the record does not match the blob ID")
 
 const allStripes = 1 << 30
-
-// maxRequestAge leaves time to the reads that a pause has delayed, whose refusal would only start their retries.
-const maxRequestAge = 200 * time.Millisecond
 
 var emptyBlobID = blob.ID(blob.Sum(nil))
 
@@ -53,7 +49,7 @@ type ReadRequest struct {
 	Requester   Requester
 	Client      netip.Addr
 	ArrivalTime time.Time
-	// RequestAge is the wait for a core before ArrivalTime. Up to maxRequestAge of it counts against the deadline.
+	// RequestAge is the wait for a core before ArrivalTime. requestBacklog decides how much counts against the deadline.
 	RequestAge time.Duration
 	// MinCheckTime is zero, or the earliest start of a check whose result the read accepts.
 	MinCheckTime time.Time
@@ -108,7 +104,6 @@ type Reader struct {
 	// onLeftWindow, unless nil, is called for the first awaited fetch that leaves the admission window, and then cleared.
 	onLeftWindow func(*fetch)
 
-	isLate     bool
 	isForPeer  bool // the read is another gateway's or an edge's
 	isForEdge  bool
 	mayStream  bool // it is a stream if the blob is above MaxBufferedSize
@@ -127,17 +122,8 @@ type Reader struct {
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
 func (s *Fetcher) NewReader(ctx context.Context, request ReadRequest) *Reader {
 	shard := &s.shards[request.ID[len(request.ID)-1]]
-	isLate := trial.D > 0 && request.RequestAge > time.Duration(trial.D)*time.Millisecond
-	if now := int64(time.Since(s.creationTime)); !isLate && request.RequestAge < 200*time.Millisecond && trial.F == 0 {
-		s.promptTime.Store(now)
-	} else if isLate {
-		if last := s.lateTime.Swap(now); now-last > int64(time.Second) {
-			s.promptTime.Store(now)
-		}
-		isLate = now-s.promptTime.Load() >= int64(trial.G)*int64(time.Millisecond)
-	}
-	request.RequestAge = min(request.RequestAge, maxRequestAge)
-	return &Reader{isLate: isLate, fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout - request.RequestAge}
+	request.RequestAge = s.requestBacklog.countAge(request.RequestAge)
+	return &Reader{fetcher: s, shard: shard, ctx: ctx, request: request, timeout: FirstByteTimeout - request.RequestAge}
 }
 
 // Close releases what the read holds.
@@ -165,14 +151,11 @@ func (r *Reader) KeepForRetry() {
 // Open returns once the response may start: with all its stripes if it has at most MaxBufferedSize bytes, and
 // otherwise with the first. Its errors include liveness.ErrNotFound, admission.ErrOverloaded and ErrTimeout.
 func (r *Reader) Open() (liveness.Result, error) {
-	if r.isLate && trial.E > 0 {
-		return liveness.Result{}, admission.ErrOverloaded
-	}
 	err := r.prepareResponse()
 	if errors.Is(err, errNotApplicable) {
 		err = r.repeatPreparation()
 	}
-	if errors.Is(err, admission.ErrOverloaded) && !r.isLate {
+	if errors.Is(err, admission.ErrOverloaded) {
 		r.fetcher.limiter.DelayRefusal(r.ctx, r.request.ArrivalTime.Add(-r.request.RequestAge))
 	}
 	if err == nil && (r.result.Record.Size != r.record.Size || r.record.Size == 0 && r.request.ID != emptyBlobID) {

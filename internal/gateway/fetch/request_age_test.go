@@ -11,7 +11,7 @@ func TestRequestAgeCountsAgainstTheDeadlineUpToItsLimit(t *testing.T) {
 	s := New(Config{Now: time.Now})
 	defer s.Close()
 	for age, expected := range map[time.Duration]time.Duration{
-		0: FirstByteTimeout, 150 * time.Millisecond: 650 * time.Millisecond, time.Minute: FirstByteTimeout - maxRequestAge,
+		0: FirstByteTimeout, 150 * time.Millisecond: 650 * time.Millisecond, time.Minute: FirstByteTimeout - maxPausedRequestAge,
 	} {
 		now := time.Now()
 		r := s.NewReader(t.Context(), ReadRequest{ArrivalTime: now, RequestAge: age})

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/vanterra/gimbal/internal/transport/tcp"
 )
 
 // maxDirectHeaderSize is the largest request that serveReads answers.
@@ -101,7 +103,11 @@ func (s *Server) serveReads(c *Conn, stream net.Conn) []byte {
 			return input
 		}
 		input, request.RemoteAddr = input[size:], remoteAddress
-		if c.checkRequestAge(); !c.beginRequest() || w.isAbandoned() || !s.serveRead(w, request.WithContext(ctx)) {
+		if c.checkRequestAge(); c.requestAge > 0 {
+			// Otherwise the nodes' replies wait behind all requests. Fetches then look slow, and are hedged or not admitted.
+			tcp.RunReadyReaders()
+		}
+		if !c.beginRequest() || w.isAbandoned() || !s.serveRead(w, request.WithContext(ctx)) {
 			return nil
 		}
 		c.endRequest()

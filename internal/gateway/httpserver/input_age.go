@@ -4,7 +4,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"github.com/vanterra/gimbal/internal/transport/tcp"
 )
 
@@ -21,9 +20,6 @@ func (c *Conn) checkRequestAge() {
 	if c.requestAge > 0 && c.hasServed.Load() { // A pipelined request has been waiting for the previous response.
 		idleTime := c.set.getTime() - time.Duration(c.idleTime.Load())
 		c.requestAge = min(c.requestAge, max(idleTime-tcp.InputAgeResolution, 0))
-	}
-	if c.requestAge > 0 && trial.A > 0 {
-		tcp.RunReadyReaders()
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vanterra/gimbal/internal/base/trial"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/transport/http2frame"
 	"github.com/vanterra/gimbal/internal/transport/presence"
@@ -138,7 +137,7 @@ func (s *Server) Serve() {
 	for _, general := range []protocolServer{s.http1, s.http2} {
 		go func() { _ = general.Serve(streamListener{s, general.streams}) }() // It fails only after Close.
 	}
-	for n := 0; ; {
+	for {
 		socket, err := s.listener.AcceptConn()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -148,9 +147,6 @@ func (s *Server) Serve() {
 			time.Sleep(acceptRetryDelay)
 		} else if c := s.connections.addConnection(socket); c != nil {
 			go s.serveConnection(c)
-			if n++; trial.B > 0 && n%trial.B == 0 {
-				runtime.Gosched()
-			}
 		}
 	}
 }

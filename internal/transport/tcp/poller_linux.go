@@ -18,6 +18,8 @@ const (
 	pollBatchSize = 4
 	// A worker that has found input for maxWorkerTime without a pause starts one more.
 	maxWorkerTime = 500 * time.Microsecond
+	// maxCallerBatchCount bounds the work of RunReadyReaders, whose caller has a request of its own.
+	maxCallerBatchCount = 8
 )
 
 // poller runs the readers of many connections as coroutines, on as few threads as keep up with their input. The Go
@@ -60,25 +62,55 @@ func (p *poller) runWorker() {
 	defer p.workerCount.Add(-1)
 	var events [pollBatchSize]unix.EpollEvent
 	for startTime := time.Now(); ; {
-		// With a timeout of 0, the call is never interrupted.
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
-			uintptr(unsafe.Pointer(&events)), pollBatchSize, 0, 0, 0)
-		if count == 0 || errno != 0 {
+		batch := p.takeEvents(&events)
+		if len(batch) == 0 {
 			return
 		}
-		if count > 1 && time.Since(startTime) > maxWorkerTime {
+		if len(batch) > 1 && time.Since(startTime) > maxWorkerTime {
 			if startTime = time.Now(); int(p.workerCount.Load()) < runtime.GOMAXPROCS(0) {
 				p.workerCount.Add(1)
 				go p.runWorker()
 			}
 		}
-		for _, event := range events[:count] {
-			p.mutex.RLock()
-			reader := p.readers[event.Fd]
-			p.mutex.RUnlock()
-			if reader != nil {
-				reader.handleEvent()
-			}
+		p.runReaders(batch)
+	}
+}
+
+// RunReadyReaders runs polled readers that have input, on the caller's goroutine. A process that is short of CPU time calls
+// it before it takes new work, since the poller's own turn comes only after that of every other socket with input.
+func RunReadyReaders() {
+	p, err := getPoller()
+	if err != nil {
+		return
+	}
+	var events [pollBatchSize]unix.EpollEvent
+	for range maxCallerBatchCount {
+		batch := p.takeEvents(&events)
+		if len(batch) == 0 {
+			return
+		}
+		p.runReaders(batch)
+	}
+}
+
+// takeEvents returns the start of events, which the caller must pass to runReaders. It does not block.
+func (p *poller) takeEvents(events *[pollBatchSize]unix.EpollEvent) []unix.EpollEvent {
+	// With a timeout of 0, the call is never interrupted.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(events)), pollBatchSize, 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return events[:count]
+}
+
+func (p *poller) runReaders(events []unix.EpollEvent) {
+	for _, event := range events {
+		p.mutex.RLock()
+		reader := p.readers[event.Fd]
+		p.mutex.RUnlock()
+		if reader != nil {
+			reader.handleEvent()
 		}
 	}
 }
@@ -157,12 +189,4 @@ func (c *Conn) RunPolledReader(read func()) {
 	r.resume = nil
 	r.mutex.Unlock()
 	finish() // The rest of read runs here, and waits through the Go runtime.
-}
-
-// RunReadyReaders runs the polled readers that have input, on the caller's goroutine.
-func RunReadyReaders() {
-	if p, err := getPoller(); err == nil {
-		p.workerCount.Add(1)
-		p.runWorker()
-	}
 }

@@ -53,3 +53,6 @@ func sendBytes(descriptor int, o *output) (int, syscall.Errno) {
 
 // RunPolledReader calls read.
 func (c *Conn) RunPolledReader(read func()) { read() }
+
+// RunReadyReaders does nothing, since readers are polled only on Linux.
+func RunReadyReaders() {}
