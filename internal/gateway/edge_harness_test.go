@@ -24,6 +24,7 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/transport/rpc/rpctest"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 const otherToken, serviceSecret = "other", "service"
@@ -55,7 +56,8 @@ type edgeGroup struct {
 	// getCallDelay, if set, returns how long a gateway leaves a call unanswered.
 	getCallDelay atomic.Pointer[func(gatewayID string) time.Duration]
 	// rewritePart, if set, changes the replies of every gateway.
-	rewritePart atomic.Pointer[func(gatewayID string, header, payload []byte) (newHeader, newPayload []byte)]
+	rewritePart     atomic.Pointer[func(gatewayID string, header, payload []byte) (newHeader, newPayload []byte)]
+	ticketCallCount atomic.Int32
 }
 
 func getGatewayID(index int) string { return fmt.Sprint("g", index) }
@@ -125,6 +127,9 @@ func (g *edgeGroup) serveGateway(id string, member *harness) {
 	require.NoError(g.t, err)
 	go func() {
 		_ = endpoint.Serve(listener, func(ctx context.Context, call *rpc.Call) error {
+			if call.Method == wire.MethodEdgeTicket {
+				g.ticketCallCount.Add(1)
+			}
 			if getDelay := g.getCallDelay.Load(); getDelay != nil {
 				wait.Sleep(ctx, (*getDelay)(id))
 			}

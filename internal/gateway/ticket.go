@@ -25,11 +25,12 @@ const (
 	ticketDomain    = "gimbal edge ticket\x00"
 	writerKeyIDSize = 4
 	// ticketLifetime counts from the token's expiry.
-	ticketLifetime   = 24 * time.Hour
-	ticketRetryDelay = time.Second
+	ticketLifetime = 24 * time.Hour
 	// maxTicketDelay is the age of a response at which its ticket is requested, unless the token expires earlier.
 	maxTicketDelay = time.Minute
 )
+
+var ticketBackoff = wait.Backoff{MinDelay: time.Second, MaxDelay: wire.TicketGracePeriod / 8}
 
 var errUnlistedWriterKey = errors.New("the committee does not list the gateway's writer key")
 
@@ -102,14 +103,25 @@ func (s *ticketSchedule) startTimer() {
 		ctx, cancel := context.WithTimeout(s.ctx, min(lifetime-delay, ticketLifetime)+wire.TicketGracePeriod)
 		defer cancel()
 		for _, ticket := range []*pendingTicket{s.manifestTicket, &s.blobTicket} {
-			for isActive := ticket != nil; isActive; isActive = wait.Sleep(ctx, ticketRetryDelay) {
-				if granted, err := g.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: ticket.id, Token: []byte(sender.secret)}); err == nil {
-					ticket.value.Store(&granted.Ticket)
-					break
-				}
+			if ticket != nil && !s.obtainTicket(ctx, ticket) {
+				return
 			}
 		}
 	})
+}
+
+// obtainTicket retries until ctx ends, or a gateway answers that the token cannot read the blob.
+func (s *ticketSchedule) obtainTicket(ctx context.Context, ticket *pendingTicket) (isGranted bool) {
+	for delay := ticketBackoff.MinDelay; ; delay = ticketBackoff.GetNextDelay(delay) {
+		granted, err := s.gateway.config.Upstream.RequestTicket(ctx, wire.TicketRequest{ID: ticket.id, Token: []byte(s.sender.secret)})
+		if err == nil {
+			ticket.value.Store(&granted.Ticket)
+			return true
+		}
+		if errors.Is(err, liveness.ErrNotFound) || !wait.Sleep(ctx, wait.ApplyJitter(delay)) {
+			return false
+		}
+	}
 }
 
 func (s *ticketSchedule) stopTimer() {
