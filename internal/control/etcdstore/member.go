@@ -173,6 +173,10 @@ func (s *Store) superviseMember(ctx context.Context, server *etcdserver.EtcdServ
 			return
 		}
 		s.transferStalledLeadership(ctx)
+		if s.isReplicationStalled(ctx) {
+			s.config.Logger.Error("leaving the quorum, because this leader's writes time out; check the MTU of the links to the other controllers")
+			return
+		}
 		if !s.IsLeader() {
 			callersComparedAt = time.Now()
 		} else if time.Since(callersComparedAt) > callerComparisonInterval {

@@ -2,9 +2,11 @@ package etcdstore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
 )
@@ -13,6 +15,8 @@ const (
 	progressProbeInterval = time.Second
 	// stallTimeout is how long a member may fail every linearizable read before it denies having a leader.
 	stallTimeout = 10 * time.Second
+	// maxWriteTimeoutCount consecutive writes that time out make a leader stop.
+	maxWriteTimeoutCount = 2
 )
 
 // probeProgress renews m.progressedAt until ctx ends. A Raft loop that is blocked in fsync never learns that its
@@ -46,4 +50,34 @@ func (s *Store) transferStalledLeadership(ctx context.Context) {
 	if s.transferLeadership(ctx, func(memberStatus) bool { return true }) == nil {
 		s.config.Logger.Warn("transferred the leadership, because reads of the etcd database time out", "timeout", stallTimeout)
 	}
+}
+
+func (m *runningMember) recordWrite(err error) {
+	switch {
+	case err == nil:
+		m.writeTimeoutCount.Store(0)
+	case errors.Is(err, etcderrors.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
+		m.writeTimeoutCount.Add(1)
+	}
+}
+
+// isReplicationStalled reports whether this member leads and commits nothing, while the others could elect a leader without it. If
+// only its heartbeats arrive, they start no election, and a transfer fails because no follower catches up.
+func (s *Store) isReplicationStalled(ctx context.Context) bool {
+	running := s.running.Load()
+	if !s.IsLeader() {
+		running.writeTimeoutCount.Store(0)
+	}
+	// A member whose own database hangs cannot stop; transferStalledLeadership covers it.
+	if running.writeTimeoutCount.Load() < maxWriteTimeoutCount || running.isStalled() {
+		return false
+	}
+	running.writeTimeoutCount.Store(0)
+	followerCount := 0
+	for _, status := range s.fetchMemberStatuses(ctx).statuses {
+		if status.Generation == running.generation && status.member != s.self {
+			followerCount++
+		}
+	}
+	return 2*followerCount > len(s.config.Members)
 }

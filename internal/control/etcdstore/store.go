@@ -88,6 +88,8 @@ type runningMember struct {
 	isBootstrapped bool
 	// progressedAt is when the member last confirmed its leader, or knew of none. It is never nil.
 	progressedAt atomic.Pointer[time.Time]
+	// writeTimeoutCount is the number of consecutive writes that have timed out.
+	writeTimeoutCount atomic.Int32
 }
 
 // New returns a store whose member starts with Run.
@@ -164,7 +166,7 @@ func (s *Store) CompareAndSwap(ctx context.Context, version int64, data []byte) 
 			Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: stateKey, Value: data}},
 		}},
 	})
-	if err != nil {
+	if server.recordWrite(err); err != nil {
 		return 0, err
 	}
 	if !response.Succeeded {
