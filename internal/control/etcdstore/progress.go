@@ -56,7 +56,7 @@ func (m *runningMember) recordWrite(err error) {
 	switch {
 	case err == nil:
 		m.writeTimeoutCount.Store(0)
-	case errors.Is(err, etcderrors.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, etcderrors.ErrTimeout), errors.Is(err, etcderrors.ErrTimeoutDueToConnectionLost), errors.Is(err, context.DeadlineExceeded):
 		m.writeTimeoutCount.Add(1)
 	}
 }
