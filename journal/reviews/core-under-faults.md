@@ -11,7 +11,7 @@ These are not fixed.
 | The leader's connections to the other controllers lose their packets above 1,500 bytes, and 300 IDs are blocked | No controller leads while the fault lasts, so `block` and `status` fail. | Raft's heartbeats pass, but its entries do not. Only a timeout of reads makes a leader yield. |
 | A gateway's connections to the nodes lose those packets | Every uncached read gets 503, and `/readyz` stays 200. | Readiness depends on a small exchange, whose connection stays intact. |
 | The only source of a standby node has an uplink of 5 Mbit/s | The handover misses its deadline and `--slow-source-timeout`. A rebuild would take 5 s. | A late source is bypassed only if it is slow, and an only source is compared with itself. |
-| A node joins 48 others over 5 Mbit/s, and three sources die | It decodes 37 pairs, while those sources had 16. At 10 Mbit/s it decodes only theirs. | Probably, the repairs fill the downlink, which counts as a stall of the running sources. |
+| A node joins 48 others over 5 Mbit/s, and three sources die | In two runs of three it decodes over twice the pairs of those sources, such as 37 for 16. Starved cores may contribute. At 10 Mbit/s it decodes only theirs. | Probably, the repairs fill the downlink, which counts as a stall of the running sources. |
 
 ## Held
 
