@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
+	"github.com/vanterra/gimbal/internal/s3/restore"
 )
 
 // A write has three steps:
@@ -71,6 +72,7 @@ type committer struct {
 	gateways  *gateways
 	outbox    *refsync.Outbox
 	collector *refsync.Collector
+	copies    *restore.CopyInvalidator
 }
 
 // checkCurrentObject refuses a write before it stores anything. The commit checks again. check may be nil.
@@ -121,6 +123,9 @@ func (c *committer) finishCommit(commit catalog.Commit) error {
 		moves.Go(func() error { return c.collector.ExecuteMoves(c.ctx, commit.Moves) })
 	}
 	err := c.outbox.ExecuteEntries(c.ctx, commit.Entries)
+	if err == nil {
+		err = c.copies.VerifyMarker(c.ctx)
+	}
 	return c.gateways.translateError(cmp.Or(err, moves.Wait()))
 }
 

@@ -108,8 +108,9 @@ func newBackend(ctx context.Context, config Config, cluster *gateways, limits me
 	config.Catalog.SetEraSource(service.GetEra)
 	references := refsync.NewCluster(service)
 	b.migrator, b.collector = refsync.NewMigrator(config.Catalog, references), refsync.NewCollector(config.Catalog, references, config.Retention)
-	b.committer = &committer{ctx, config.Catalog, b.accounts, cluster, refsync.NewOutbox(config.Catalog, references), b.collector}
-	b.committer.outbox.OutdateCopies = restore.NewCopyInvalidator(config.Catalog, service).OutdateCopies
+	copies := restore.NewCopyInvalidator(config.Catalog, service)
+	b.committer = &committer{ctx, config.Catalog, b.accounts, cluster, refsync.NewOutbox(config.Catalog, references), b.collector, copies}
+	b.committer.outbox.OutdateCopies = copies.OutdateCopies
 	b.completer = &completer{committer: b.committer, spool: b.spool, logger: config.Logger, tasks: &b.tasks}
 	b.observer = b.newObserver()
 	return b

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -100,18 +100,27 @@ func TestS3RefusesOneOfTwoCopiesThatHaveReplacedTheSameCheckpoint(t *testing.T) 
 func TestS3SnapshotRepeatsNoWithdrawnPublication(t *testing.T) {
 	t.Parallel()
 	s := startSnapshotSetup(t)
-	s.refuseRequests(func(r *http.Request) bool {
-		return r.Method != http.MethodGet && strings.Contains(r.URL.Query().Get("reference"), "/grant-")
+	// The link drops the tombstones of markers, since each repetition of the add would otherwise make the copy outdated.
+	var acceptsGrants atomic.Bool
+	s.link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodDelete && isCheckpointRequest(r):
+			w.WriteHeader(http.StatusNoContent)
+		case r.Method != http.MethodGet && strings.Contains(r.URL.Query().Get("reference"), "/grant-") && !acceptsGrants.Load():
+			http.Error(w, "no quorum", http.StatusServiceUnavailable)
+		default:
+			s.link.gateway.ServeHTTP(w, r)
+		}
 	})
 	var publication sync.WaitGroup
-	publication.Go(func() { // A change of the ACL would make the copy outdated.
+	publication.Go(func() {
 		_, err := s.bucket.PutObject(t.Context(), &s3.PutObjectInput{Bucket: s.bucket.name, Key: new("key"), Body: strings.NewReader("new"), ACL: "public-read"})
 		assert.NoError(t, err)
 	})
 	anonymous := newAnonymousS3Client(s.server)
 	waitForStatusCode(t, anonymous, http.MethodGet, "/bucket/key", http.StatusOK)
 	copied := s.server.copyWithCatalog(t, s.server.writeUnmarkedCopy(t))
-	s.refuseRequests(func(*http.Request) bool { return false })
+	acceptsGrants.Store(true)
 	publication.Wait()
 	require.NoError(t, s.bucket.setACL("key", privateACL))
 	s.crashInstance(t, syscall.SIGKILL)
@@ -207,17 +216,45 @@ func TestS3PublishesNothingByIDThatASnapshotCannotWithdraw(t *testing.T) {
 	newGatewayClient(s.Gateways[0].URL, "").sendRequest(t, http.MethodGet, "/v1/blobs/"+computeID([]byte("key")), nil).requireStatus(t, http.StatusNotFound)
 }
 
-func TestS3SnapshotDeletesAPublicUploadThatItLacks(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 7941)
-	s := startSnapshotSetup(t)
+// isMarkerRequest reports whether r names a marker, whose name is that of a checkpoint and a number.
+func isMarkerRequest(r *http.Request) bool {
+	return isCheckpointRequest(r) && strings.Count(r.URL.Query().Get("reference"), "/") == 4
+}
+
+// uploadBeforeCrash uploads public content that the returned copy lacks. The instance ends markers, but no checkpoint.
+func (s snapshotSetup) uploadBeforeCrash(t *testing.T) *s3Server {
 	copied := s.server.copyWithCatalog(t, s.server.writeUnmarkedCopy(t))
+	s.link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete && isCheckpointRequest(r) && !isMarkerRequest(r) {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		s.link.gateway.ServeHTTP(w, r)
+	})
 	s.bucket.putWithHeaders(t, "key", s3.PutObjectInput{ACL: "public-read"})
-	id := s.bucket.getContentID(t, "key")
 	s.crashInstance(t, syscall.SIGKILL)
+	return copied
+}
+
+// Bug 7941.
+func TestS3RefusesASnapshotThatLacksAPublicUpload(t *testing.T) {
+	t.Parallel()
+	startSnapshotSetup(t).uploadBeforeCrash(t).requireOutdated(t)
+}
+
+// Bug 7941. A read of the checkpoint's blob does not show that its marker has ended.
+func TestS3SnapshotThatOnlyAReadHasConfirmedAcknowledgesNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	s := startSnapshotSetup(t)
+	copied := s.uploadBeforeCrash(t)
+	s.refuseRequests(isMarkerRequest)
 	copied.startProcess(t)
-	require.NoError(t, s.bucket.deleteObject("key"))
-	newGatewayClient(s.Gateways[0].URL, "").sendRequest(t, http.MethodGet, "/v1/blobs/"+id, nil).requireStatus(t, http.StatusNotFound)
+	waitUntil(t, func(c *assert.CollectT) {
+		_, err := s.bucket.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: s.bucket.name, Key: new("key")})
+		require.NoError(c, err)
+	})
+	require.Error(t, s.bucket.setACL("key", privateACL))
+	copied.process.stopWithSignal(t, syscall.SIGKILL)
 }
 
 func TestS3RefusesACatalogThatCrashedDuringACheckpointBeforeARestore(t *testing.T) {

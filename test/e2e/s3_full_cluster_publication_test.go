@@ -5,13 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
+// Bug 7983.
 func TestS3PublishesWhileTheClusterRefusesUploads(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7983)
 	s := startSnapshotSetup(t)
 	s.link.setHandler(s.link.gateway.ServeHTTP)
 	keys := []string{"first", "second"} // The first publication may use a checkpoint that is already stored.

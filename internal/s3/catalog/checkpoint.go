@@ -28,9 +28,12 @@ type Checkpoint struct {
 	Era int64
 	// sequence is the highest one that had committed at its creation, and lastSequence the highest one now.
 	sequence, lastSequence int64
+	markerNumber           int64
 }
 
-func (c *Checkpoint) getColumns() []any { return []any{&c.Name, &c.Era, &c.sequence, &c.lastSequence} }
+func (c *Checkpoint) getColumns() []any {
+	return []any{&c.Name, &c.Era, &c.sequence, &c.lastSequence, &c.markerNumber}
+}
 
 // GetReference returns the checkpoint's reference.
 func (c *Checkpoint) GetReference() Reference {
@@ -65,7 +68,7 @@ const selectLastSequence = "(SELECT coalesce(max(sequence), 0) FROM last_writes)
 // GetCheckpoint returns the current checkpoint.
 func (c *Catalog) GetCheckpoint(ctx context.Context) (*Checkpoint, error) {
 	return queryRow[Checkpoint](ctx, c, errMissingState,
-		"SELECT checkpoint_name, checkpoint_era, checkpoint_sequence, "+selectLastSequence+" FROM catalog_state")
+		"SELECT checkpoint_name, checkpoint_era, checkpoint_sequence, "+selectLastSequence+", marker_number FROM catalog_state")
 }
 
 // GetWriteCount returns the number of changes of keys, and deletions of access keys, that this process has attempted and ended.
@@ -90,10 +93,12 @@ func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint, er
 	return entries, err
 }
 
-// MarkOutdated sets IsBackup and returns true if ended is still the catalog's checkpoint.
+const whereCheckpointIsCurrent = " WHERE checkpoint_name = $1 AND marker_number = $2"
+
+// MarkOutdated sets IsBackup and returns true if the catalog still names ended and its marker.
 func (c *Catalog) MarkOutdated(ctx context.Context, ended *Checkpoint) (isOutdated bool, err error) {
 	err = c.runTransaction(ctx, func(t *transaction) error {
-		rowCount, err := t.countChanges("UPDATE catalog_state SET is_backup = TRUE WHERE checkpoint_name = $1", ended.Name)
+		rowCount, err := t.countChanges("UPDATE catalog_state SET is_backup = TRUE"+whereCheckpointIsCurrent, ended.Name, ended.markerNumber)
 		isOutdated = rowCount > 0
 		return err
 	})
@@ -103,7 +108,7 @@ func (c *Catalog) MarkOutdated(ctx context.Context, ended *Checkpoint) (isOutdat
 // IsCheckpointCurrent is MarkOutdated without its change.
 func (c *Catalog) IsCheckpointCurrent(ctx context.Context, checkpoint *Checkpoint) (bool, error) {
 	current, err := c.GetCheckpoint(ctx)
-	return err == nil && current.Name == checkpoint.Name, err
+	return err == nil && current.GetMarker() == checkpoint.GetMarker(), err
 }
 
 func (c *Catalog) newCheckpointName() string {

@@ -207,8 +207,7 @@ func (t *transaction) replaceObject(bucket *Bucket, current, next *Object) error
 		next.Grant = t.catalog.newGrantName()
 	}
 	if next.IsPublic {
-		isPublication := isPrivate(current) && current.BlobID == next.BlobID
-		if err := t.queueAdd(bucket.ID, next.Key, Reference{next.Grant, next.BlobID, bucket.Owner}, isPublication, keepsGrant); err != nil {
+		if err := t.queueAdd(bucket.ID, next.Key, Reference{next.Grant, next.BlobID, bucket.Owner}); err != nil {
 			return err
 		}
 	}

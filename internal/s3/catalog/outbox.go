@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -60,26 +59,8 @@ func (t *transaction) queueTombstone(bucketID int64, key string, grant Reference
 	return t.saveEntry(Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant, IsTombstone: true})
 }
 
-// publicationPrefix starts the ID of an entry for which IsPublication holds.
-const publicationPrefix = "publication-"
-
-// IsPublication reports whether e adds a grant for content that its key has had as private.
-func (e *Entry) IsPublication() bool { return strings.HasPrefix(e.ID, publicationPrefix) }
-
-// queueAdd queues the add of grant. A further add of a publication that is still queued is a publication too.
-func (t *transaction) queueAdd(bucketID int64, key string, grant Reference, isPublication, isRepeated bool) error {
-	if isRepeated {
-		entries, err := t.listEntries(bucketID, key)
-		if err != nil {
-			return err
-		}
-		isPublication = slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsPublication() })
-	}
-	entry := Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant}
-	if isPublication {
-		entry.ID = publicationPrefix + entry.ID
-	}
-	return t.saveEntry(entry)
+func (t *transaction) queueAdd(bucketID int64, key string, grant Reference) error {
+	return t.saveEntry(Entry{ID: rand.Text(), BucketID: bucketID, Key: key, Grant: grant})
 }
 
 func (t *transaction) saveEntry(entry Entry) error {
@@ -185,16 +166,4 @@ func (c *Catalog) countRows(ctx context.Context, query string, arguments ...any)
 		return 0, err
 	}
 	return int64(*rowCount), nil
-}
-
-// ListCheckpointEntries returns the tombstones of the replaced checkpoints, once the synchronous replicas have them.
-func (c *Catalog) ListCheckpointEntries(ctx context.Context) (entries []Entry, err error) {
-	err = c.runTransaction(ctx, func(t *transaction) (err error) {
-		// The other entries without a bucket have no key.
-		if entries, err = queryRows[Entry](t.ctx, t, selectEntries+" WHERE bucket_id = -1 AND object_key > $1", ""); err != nil {
-			return err
-		}
-		return t.requireReplication()
-	})
-	return entries, err
 }

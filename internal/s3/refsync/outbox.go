@@ -28,8 +28,8 @@ var errGrantEnded = errors.New("the grant has ended")
 type Outbox struct {
 	catalog *catalog.Catalog
 	cluster Cluster
-	// OutdateCopies, if set, precedes the add of a publication. It returns once every copy of the catalog that lacks a commit from before
-	// the call is outdated. Such a copy has a private row, whose withdrawal would end no grant.
+	// OutdateCopies, if set, precedes the add of a grant. It returns once every copy of the catalog that lacks a commit from before
+	// the call is outdated. No row of such a copy names the grant, so its withdrawal or deletion would not end that.
 	OutdateCopies func(context.Context) error
 }
 
@@ -99,7 +99,7 @@ func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
 		return err
 	}
 	var err error
-	if entry.IsPublication() && o.OutdateCopies != nil {
+	if o.OutdateCopies != nil {
 		err = o.OutdateCopies(ctx)
 	}
 	if err == nil {

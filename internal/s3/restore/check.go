@@ -33,7 +33,7 @@ type Check struct {
 	Catalog *catalog.Catalog
 	// Service has a service token.
 	Service *client.Client
-	// AcceptsRead lets a read of the checkpoint's blob decide while the cluster issues no certificates.
+	// AcceptsRead lets a read of the checkpoint's blob decide while the cluster issues no certificates. It cannot show that the marker has ended.
 	AcceptsRead bool
 	// StartTime precedes the first attempt. A read from a cache decides only once it must have been filled after that.
 	StartTime time.Time
@@ -89,6 +89,12 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 		}
 	}
 	state, err := getCheckpointState(ctx, checkpoint, c.Service)
+	if err == nil && state != "ended" {
+		var isEnded bool
+		if isEnded, err = refsync.NewCluster(c.Service).HasTombstone(ctx, checkpoint.GetMarker()); isEnded {
+			state = "ended"
+		}
+	}
 	if err == nil || !c.AcceptsRead {
 		return state, err
 	}

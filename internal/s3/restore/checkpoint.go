@@ -37,23 +37,6 @@ func NewCheckpointer(served *catalog.Catalog, service *client.Client) *Checkpoin
 // UpdateCheckpoint is VerifyCatalog, and then replaces the checkpoint if the catalog has changed, or if it is a first one. Every
 // copy that lacks an earlier write of this instance is outdated afterwards.
 func (c *Checkpointer) UpdateCheckpoint(ctx context.Context) error {
-	entries, isReplaced, err := c.replaceCheckpoint(ctx, false)
-	if !isReplaced {
-		return err
-	}
-	if err := refsync.NewOutbox(c.catalog, refsync.NewCluster(c.service)).ExecuteEntries(ctx, entries); err != nil {
-		return err
-	}
-	checkpoint, err := c.storeCheckpoint(ctx)
-	if err != nil {
-		return err
-	}
-	return c.storeSuccessor(ctx, checkpoint)
-}
-
-// replaceCheckpoint is UpdateCheckpoint up to the change of the catalog, which isForced makes unconditional. It returns the outbox
-// entries that end the checkpoint.
-func (c *Checkpointer) replaceCheckpoint(ctx context.Context, isForced bool) (entries []catalog.Entry, isReplaced bool, _ error) {
 	writeCount := c.catalog.GetWriteCount()
 	checkpoint, err := c.storeCheckpoint(ctx)
 	// A deletion of all references of its blob ends a checkpoint too, without making the catalog outdated.
@@ -67,20 +50,26 @@ func (c *Checkpointer) replaceCheckpoint(ctx context.Context, isForced bool) (en
 	if err == nil {
 		err = c.storeSuccessor(ctx, checkpoint)
 	}
-	if err != nil || !isForced && !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() && !checkpoint.IsFirst() {
-		return nil, false, err
+	if err != nil || !isEnded && writeCount == c.writeCount && !checkpoint.PrecedesWrites() && !checkpoint.IsFirst() {
+		return err
 	}
 	if checkpoint.IsFirst() {
 		if err := recordUsage(ctx, refsync.NewCluster(c.service), checkpoint.GetReference()); err != nil {
-			return nil, false, err
+			return err
 		}
 	}
-	entries, err = c.catalog.ReplaceCheckpoint(ctx, checkpoint, c.service.GetEra())
+	entries, err := c.catalog.ReplaceCheckpoint(ctx, checkpoint, c.service.GetEra())
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	c.writeCount = writeCount
-	return entries, true, nil
+	if err := refsync.NewOutbox(c.catalog, refsync.NewCluster(c.service)).ExecuteEntries(ctx, entries); err != nil {
+		return err
+	}
+	if checkpoint, err = c.storeCheckpoint(ctx); err != nil {
+		return err
+	}
+	return c.storeSuccessor(ctx, checkpoint)
 }
 
 // storeSuccessor stores the checkpoint that will replace current. Whenever the instance crashes, its catalog then names one that

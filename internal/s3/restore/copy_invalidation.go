@@ -11,21 +11,24 @@ import (
 	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
 
-// CopyInvalidator ends the checkpoints of a serving catalog on demand, beside the instance's periodic Checkpointer.
+// CopyInvalidator ends the markers of a serving catalog.
 type CopyInvalidator struct {
+	catalog *catalog.Catalog
+	cluster refsync.Cluster
+	// isMarkerVerified is set by the first success of findMarker.
+	isMarkerVerified atomic.Bool
 	// startCount counts the replacements that have started.
 	startCount atomic.Int64
 
 	// lock guards the remaining fields. finishedCount is startCount as of the last replacement that has ended, with lastError.
 	lock          *semaphore.Weighted
-	checkpointer  *Checkpointer
 	finishedCount int64
 	lastError     error
 }
 
 // NewCopyInvalidator returns the CopyInvalidator of served.
 func NewCopyInvalidator(served *catalog.Catalog, service *client.Client) *CopyInvalidator {
-	return &CopyInvalidator{lock: semaphore.NewWeighted(1), checkpointer: NewCheckpointer(served, service)}
+	return &CopyInvalidator{catalog: served, cluster: refsync.NewCluster(service), lock: semaphore.NewWeighted(1)}
 }
 
 // OutdateCopies is refsync.Outbox.OutdateCopies. The calls that arrive during one replacement share the next.
@@ -37,20 +40,47 @@ func (i *CopyInvalidator) OutdateCopies(ctx context.Context) error {
 	defer i.lock.Release(1)
 	if i.finishedCount <= earlierCount {
 		i.finishedCount = i.startCount.Add(1)
-		i.lastError = i.endCheckpoints(ctx)
+		i.lastError = i.endMarkers(ctx)
 	}
 	return i.lastError
 }
 
-// endCheckpoints ends the checkpoint that the catalog names now, and all earlier ones. Another instance may have replaced them.
-func (i *CopyInvalidator) endCheckpoints(ctx context.Context) error {
-	c := i.checkpointer
-	if _, _, err := c.replaceCheckpoint(ctx, true); err != nil {
-		return err
-	}
-	entries, err := c.catalog.ListCheckpointEntries(ctx)
+// endMarkers ends the marker that the catalog names now, and all earlier markers and checkpoints.
+func (i *CopyInvalidator) endMarkers(ctx context.Context) error {
+	// An outdated copy would otherwise skip the marker that shows it to be one.
+	checkpoint, err := i.findMarker(ctx)
 	if err != nil {
 		return err
 	}
-	return refsync.NewOutbox(c.catalog, refsync.NewCluster(c.service)).ExecuteEntries(ctx, entries)
+	entries, err := i.catalog.ReplaceMarker(ctx, checkpoint)
+	if err != nil {
+		return err
+	}
+	return refsync.NewOutbox(i.catalog, i.cluster).ExecuteEntries(ctx, entries)
+}
+
+// findMarker returns the checkpoint as of the call. It returns ErrOutdated if the catalog still names its marker after that has ended.
+func (i *CopyInvalidator) findMarker(ctx context.Context) (*catalog.Checkpoint, error) {
+	checkpoint, err := i.catalog.GetCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isOutdated, err := i.cluster.HasTombstone(ctx, checkpoint.GetMarker())
+	if isOutdated {
+		isOutdated, err = Check{Catalog: i.catalog}.confirmOutdated(ctx, checkpoint)
+	}
+	if isOutdated {
+		return nil, ErrOutdated
+	} else if err == nil {
+		i.isMarkerVerified.Store(true)
+	}
+	return checkpoint, err
+}
+
+// VerifyMarker returns nil once the cluster has shown that the catalog lacks no grant, which Check.AcceptsRead leaves open.
+func (i *CopyInvalidator) VerifyMarker(ctx context.Context) (err error) {
+	if !i.isMarkerVerified.Load() {
+		_, err = i.findMarker(ctx)
+	}
+	return err
 }
