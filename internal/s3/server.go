@@ -90,6 +90,8 @@ type backend struct {
 	// chunkWorkers limits the goroutines of visitTargets beyond the first of each request.
 	chunkWorkers *semaphore.Weighted
 	tasks        sync.WaitGroup
+	// readLease is nil on SQLite.
+	readLease *restore.ReadLease
 }
 
 // newBackend connects the parts of a backend, which work until ctx ends.
@@ -155,6 +157,7 @@ func Serve(ctx context.Context, config Config) error {
 	b := newBackend(taskContext, config, cluster, limits)
 	defer b.tasks.Wait()
 	defer stopTasks()
+	b.startReadLease(ctx)
 
 	// versitygw requires a root account. Nobody learns this one.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}

@@ -1,25 +1,47 @@
 package s3
 
 import (
+	"context"
+	"net/http"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3err"
 
 	"github.com/vanterra/gimbal/internal/base/wait"
+	"github.com/vanterra/gimbal/internal/s3/restore"
 )
 
-// requireVerifiedCatalog follows handleRequest. It refuses a request unless the catalog is verified within readRetryBudget.
+var errLeaseExpired = s3err.APIError{
+	Code: "ServiceUnavailable", HTTPStatusCode: http.StatusServiceUnavailable,
+	Description: "The catalog has failed, or may have been replaced by its replica.",
+}
+
+// requireVerifiedCatalog follows handleRequest. It refuses a request unless the catalog is verified, and the instance has its
+// lease, within readRetryBudget.
 func (b *backend) requireVerifiedCatalog(ctx fiber.Ctx) error {
-	select {
-	case <-b.CatalogVerified: // This case avoids a timer for each request.
-		return ctx.Next()
-	default:
+	timeout := readRetryBudget
+	if !wait.IsClosed(b.CatalogVerified) { // This condition avoids a timer for each request.
+		deadline := time.Now().Add(timeout)
+		select {
+		case <-b.CatalogVerified:
+			timeout = time.Until(deadline)
+		case <-time.After(timeout):
+			return b.refuseRequest(ctx.Locals(requestKey{}).(*request), errClusterUnavailable)
+		}
 	}
-	select {
-	case <-b.CatalogVerified:
-		return ctx.Next()
-	case <-time.After(readRetryBudget):
-		return b.refuseRequest(ctx.Locals(requestKey{}).(*request), errClusterUnavailable)
+	if b.readLease != nil && !b.readLease.WaitUntilValid(timeout) {
+		return b.refuseRequest(ctx.Locals(requestKey{}).(*request), errLeaseExpired)
+	}
+	return ctx.Next()
+}
+
+// startReadLease makes the first attempt at the lease that a PostgreSQL catalog needs, and then renews it in the background.
+func (b *backend) startReadLease(ctx context.Context) {
+	if b.Catalog.IsPostgres() {
+		b.readLease = restore.NewReadLease(b.Catalog, b.gateways.getTokenClient(b.Gateway.Token, false))
+		_ = b.readLease.RenewLease(ctx) // Run repeats and logs a failure.
+		b.tasks.Go(func() { b.readLease.Run(b.ctx, b.Logger) })
 	}
 }
 

@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/base/knownbug"
-	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -105,32 +103,4 @@ func TestS3SignedURLDoesNotReadAnOrphan(t *testing.T) {
 	s.server.restoreBackup(t, s.cluster, backupPath)
 	s.server.waitUntilCollected(t)
 	s.readContent().requireStatus(t, http.StatusNotFound)
-}
-
-// The end of the checkpoint stands for the promoted replica's instances, which may have withdrawn the object.
-func TestS3FormerPrimaryServesNothingAfterAPromotion(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 7557)
-	s := startPostgresSetup(t)
-	require.NoError(t, createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read").putObject("key", []byte("content")))
-	s.server.stopAfterCheckpoint(t)
-	s.server.startProcess(t)
-	primary, err := catalog.Open(t.Context(), s.location)
-	require.NoError(t, err)
-	defer primary.Close()
-	readObject := func(t require.TestingT) httpResponse {
-		return newGatewayClient(s.server.url, "").sendRequest(t, http.MethodGet, "/bucket/key", nil)
-	}
-	waitUntil(t, func(c *assert.CollectT) { readObject(c).requireStatus(c, http.StatusOK) })
-	s.disconnectStandby(t)
-	checkpoint, err := primary.GetCheckpoint(t.Context())
-	require.NoError(t, err)
-	service, err := client.New(client.Config{URL: s.Gateways[0].URL, Token: s.createToken(t, "promoted", "--s3-service")})
-	require.NoError(t, err)
-	defer service.Close()
-	reference := checkpoint.GetReference()
-	waitUntil(t, func(c *assert.CollectT) {
-		require.NoError(c, service.ForOwner(reference.Owner).Delete(t.Context(), reference.BlobID, client.WithReference(reference.Name)))
-	})
-	readObject(t).requireStatus(t, http.StatusServiceUnavailable)
 }

@@ -56,6 +56,9 @@ type Catalog struct {
 	gatewayClock  atomic.Pointer[clockReading]
 	writeCount    atomic.Int64
 	eraSource     atomic.Pointer[func() uint32]
+	// sessionTimeline is the string of the last recordSessionTimeline.
+	sessionTimeline            atomic.Value
+	requiresConfirmedPromotion atomic.Bool
 }
 
 // IsURL reports whether location names a database server, not a file.
@@ -115,18 +118,21 @@ func (c *Catalog) openPostgres(location string) error {
 		return err
 	}
 	c.sessionLockID, config.OnNotice = rand.Int32(), recordWarning
-	c.reader = openPostgresPool(config, c.prepareReadingSession)
-	c.writer = openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
+	c.reader = c.openPostgresPool(config, c.prepareReadingSession)
+	c.writer = c.openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
 	return nil
 }
 
 // openPostgresPool returns a pool that uses a new connection only if checkSession accepts it.
-func openPostgresPool(
+func (c *Catalog) openPostgresPool(
 	config *pgx.ConnConfig, checkSession func(context.Context, *pgx.Conn) error, options ...stdlib.OptionOpenDB,
 ) *sql.DB {
 	prepareSession := func(ctx context.Context, connection *pgx.Conn) error {
 		if err := configureSession(ctx, connection); err != nil {
 			return err
+		}
+		if err := c.recordSessionTimeline(ctx, connection); err != nil {
+			return errors.Join(err, connection.Close(ctx))
 		}
 		_ = takeWarning(connection) // One from the start of the session, as of a collation's version, concerns no commit.
 		if err := checkSession(ctx, connection); err != nil {
@@ -134,7 +140,8 @@ func openPostgresPool(
 		}
 		return nil
 	}
-	pool := stdlib.OpenDB(*config, append(options, stdlib.OptionAfterConnect(prepareSession), stdlib.OptionShouldPing(isUnresponsive))...)
+	pool := stdlib.OpenDB(*config, append(options, stdlib.OptionAfterConnect(prepareSession), stdlib.OptionShouldPing(isUnresponsive),
+		stdlib.OptionResetSession(c.checkSessionTimeline))...)
 	setPoolSize(pool, postgresPoolSize)
 	return pool
 }

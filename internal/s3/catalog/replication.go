@@ -71,18 +71,32 @@ func (c *Catalog) limitWaitingSessions(ctx context.Context, connection *pgx.Conn
 }
 
 // acquireSlot makes limitWaitingSessions count t. It also shortens lock_timeout to the time that t has left, since
-// nothing else ends the lock wait of an abandoned statement. It fails if a reload has disabled fsync since configureSession.
+// nothing else ends the lock wait of an abandoned statement. It fails if a reload has disabled fsync since configureSession,
+// or if t must wait for ConfirmPromotion.
 func (t *transaction) acquireSlot() error {
 	if !t.catalog.isPostgres {
 		return nil
 	}
 	deadline, _ := t.ctx.Deadline() // runTransaction sets one.
 	timeout := max(min(time.Until(deadline), lockTimeout), time.Millisecond)
-	return t.requireChange(errFsyncDisabled,
-		"SELECT ("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE), "+formatCommitSettings(true)+
-			" WHERE current_setting('fsync') = 'on'",
+	isPromoted := "FALSE"
+	if t.waitsForPromotion() {
+		isPromoted = "(SELECT (timeline <> " + timelineExpression + ") IS TRUE FROM catalog_state)"
+	}
+	state, err := queryRow[slotState](t.ctx, t, errFsyncDisabled,
+		"SELECT "+isPromoted+", concat(("+selectFreeSlot+"), set_config('lock_timeout', $3::bigint::text, TRUE), "+formatCommitSettings(true)+
+			") WHERE current_setting('fsync') = 'on'",
 		t.catalog.sessionLockID, 2*postgresPoolSize, timeout.Milliseconds())
+	if err == nil && state.isPromoted {
+		return errPromotionUnconfirmed
+	}
+	return err
 }
+
+// slotState is the result of the query of acquireSlot.
+type slotState struct{ isPromoted bool }
+
+func (s *slotState) getColumns() []any { return []any{&s.isPromoted, new(string)} }
 
 // formatBarrierWrite returns a statement that writes the row of replication_barriers whose id the query selectID returns.
 func formatBarrierWrite(selectID string) string {

@@ -61,7 +61,7 @@ func (c *Catalog) migrateSchema(ctx context.Context, location string, usesObject
 	if err := c.applyMigrations(ctx, dialect, "migrations", math.MaxInt64, options); err != nil {
 		return err
 	}
-	return errors.Join(c.loadClock(ctx), c.loadID(ctx))
+	return errors.Join(c.loadClock(ctx), c.loadID(ctx), c.initializeTimeline(ctx))
 }
 
 func (c *Catalog) applyMigrations(

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 const (
@@ -99,8 +101,12 @@ func (c *Catalog) runTransaction(ctx context.Context, change func(*transaction) 
 		return c.groupCommitter.runChange(ctx, change)
 	}
 	for {
+		err := c.attemptTransaction(ctx, change)
+		if errors.Is(err, errPromotionUnconfirmed) && wait.Sleep(ctx, promotionPollInterval) {
+			continue
+		}
 		// lock_timeout removes the transactions of a paused instance from a lock's queue. Those of a running one return.
-		if err := c.attemptTransaction(ctx, change); !isLockFailure(err) {
+		if !isLockFailure(err) {
 			return err
 		}
 	}

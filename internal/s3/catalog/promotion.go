@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// The promotion of a replica starts a new PostgreSQL timeline, while instances may still read from the former primary. So the
+// catalog stores the timeline on which instances may write, and accepts a new one only after the leases of those reads have ended.
+
+const (
+	// timelineExpression is NULL on a replica.
+	timelineExpression    = "CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
+	promotionPollInterval = 250 * time.Millisecond
+	// timelineKey names the timeline of a connection in its CustomData.
+	timelineKey = "timeline"
+)
+
+var errPromotionUnconfirmed = errors.New("PostgreSQL has been promoted, and instances may still read from its former primary")
+
+// IsPostgres reports whether the catalog may have replicas.
+func (c *Catalog) IsPostgres() bool { return c.isPostgres }
+
+// initializeTimeline stores the timeline in the first call after the migration.
+func (c *Catalog) initializeTimeline(ctx context.Context) error {
+	if !c.isPostgres {
+		return nil
+	}
+	// A reading connection would wait for the synchronous replicas after a recovery.
+	var timeline string
+	if err := c.writer.QueryRowContext(ctx, "SELECT timeline FROM catalog_state").Scan(&timeline); err != nil || timeline != "" {
+		return err
+	}
+	return c.runStatement(ctx, "UPDATE catalog_state SET timeline = "+timelineExpression+" WHERE timeline = ''")
+}
+
+// RequirePromotionConfirmation makes each later transaction after a promotion wait for ConfirmPromotion, by any instance.
+func (c *Catalog) RequirePromotionConfirmation() { c.requiresConfirmedPromotion.Store(true) }
+
+type promotionExemptionKey struct{}
+
+// WithPromotionExemption returns a context whose transactions do not wait for ConfirmPromotion. They must change nothing that a client reads.
+func WithPromotionExemption(ctx context.Context) context.Context {
+	return context.WithValue(ctx, promotionExemptionKey{}, true)
+}
+
+// waitsForPromotion reports whether t may run only on the stored timeline.
+func (t *transaction) waitsForPromotion() bool {
+	return t.catalog.requiresConfirmedPromotion.Load() && t.ctx.Value(promotionExemptionKey{}) == nil
+}
+
+type text string
+
+func (t *text) getColumns() []any { return []any{(*string)(t)} }
+
+// FindPromotion returns the server's timeline if that awaits ConfirmPromotion, and otherwise "".
+func (c *Catalog) FindPromotion(ctx context.Context) (timeline string, _ error) {
+	found, err := queryRow[text](ctx, c, nil, "SELECT "+timelineExpression+" FROM catalog_state WHERE timeline <> "+timelineExpression)
+	if found == nil {
+		return "", err
+	}
+	return string(*found), nil
+}
+
+// ConfirmPromotion allows writes on timeline.
+func (c *Catalog) ConfirmPromotion(ctx context.Context, timeline string) error {
+	return c.runStatement(WithPromotionExemption(ctx), "UPDATE catalog_state SET timeline = $1", timeline)
+}
+
+// ConfirmPrimary returns nil only if the synchronous replicas still followed the server after the start of the call.
+func (c *Catalog) ConfirmPrimary(ctx context.Context) error {
+	return c.runTransaction(WithPromotionExemption(ctx), (*transaction).requireReplication)
+}
+
+// recordSessionTimeline stores the timeline of a new connection.
+func (c *Catalog) recordSessionTimeline(ctx context.Context, connection *pgx.Conn) error {
+	var timeline *string
+	if err := connection.QueryRow(ctx, "SELECT "+timelineExpression).Scan(&timeline); err != nil || timeline == nil {
+		return err
+	}
+	connection.PgConn().CustomData()[timelineKey] = *timeline
+	c.sessionTimeline.Store(*timeline)
+	return nil
+}
+
+// checkSessionTimeline discards a pooled connection unless it has the timeline of the newest one. A lease that was renewed
+// through the promoted replica would otherwise cover reads from the former primary.
+func (c *Catalog) checkSessionTimeline(_ context.Context, connection *pgx.Conn) error {
+	if timeline, isPrimary := connection.PgConn().CustomData()[timelineKey]; isPrimary && timeline != c.sessionTimeline.Load() {
+		return driver.ErrBadConn
+	}
+	return nil
+}
