@@ -19,11 +19,11 @@ import (
 
 // A write has three steps:
 //
-//  1. The cluster gets the object's retention reference, which is private and has no expiry.
+//  1. The catalog records the object's retention reference as pending, and the cluster gets it. It is private and has no expiry.
 //  2. Once the client is confirmed to be waiting, one transaction writes the row, the garbage and the outbox.
 //  3. The cluster gets the key's outbox entries, and the moves of its earlier content. Only then may the write succeed.
 //
-// A crash after step 1 leaves a private reference, which prune finds. After step 2, any instance finishes the write.
+// A crash after step 1 leaves a private reference, which becomes an orphan once the write has timed out. After step 2, any instance finishes the write.
 
 // writer is the origin of a write.
 type writer struct {
@@ -87,32 +87,12 @@ func (c *committer) checkCurrentObject(bucket *catalog.Bucket, key string, check
 	return check(current)
 }
 
-// assignReference gives object a new retention reference, and returns the options of step 1.
-func (c *committer) assignReference(object *catalog.Object, order catalog.Order) []client.Option {
-	object.Reference = c.catalog.NewRetentionName(order.Sequence)
-	return []client.Option{client.WithReference(object.Reference), client.WithVisibility(client.Private)}
-}
-
 // confirmWriter must directly precede step 2.
 func (c *committer) confirmWriter(w writer) error {
 	if err := c.accounts.checkAccount(w.account, true); err != nil {
 		return err
 	}
 	return w.confirmCaller()
-}
-
-// commitObject calls writeRow for step 2. After a failure, it has the reference of step 1 deleted.
-func (c *committer) commitObject(
-	w writer, bucket *catalog.Bucket, object *catalog.Object, writeRow func() (catalog.Commit, error),
-) (commit catalog.Commit, err error) {
-	if err = c.confirmWriter(w); err == nil {
-		object.ModifiedAt = c.catalog.GetTime().UTC().Truncate(time.Millisecond)
-		commit, err = writeRow()
-	}
-	if err != nil && !catalog.IsUnavailable(err) {
-		_ = c.catalog.DiscardObject(c.ctx, bucket, object) // Otherwise prune finds the reference.
-	}
-	return commit, err
 }
 
 // finishCommit is step 3.

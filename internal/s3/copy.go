@@ -128,10 +128,12 @@ func (b *backend) CopyObject(
 			return c.checkObject(current)
 		}
 	}
+	pending := b.committer.beginWrite(bucket, object, write.Order)
+	defer pending.endWrite()
 	source, err = b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.committer.assignReference(object, write.Order), func(source readableObject) error {
+	}, pending.getOptions(), func(source readableObject) error {
 		// Tools rename an object, or change its headers, with a copy that names no ACL. That must not publish it.
 		if object.IsPublic = isPublicRequested && (source.IsPublic || !object.FollowsBucket); object.IsPublic {
 			if err := b.committer.checkPublishable(source.blobReader, source.BlobID); err != nil {
@@ -139,12 +141,14 @@ func (b *backend) CopyObject(
 			}
 		}
 		object.ETag, object.Checksum, object.Parts = source.ETag, source.Checksum, source.Parts
-		if algorithm == "" || algorithm == source.Checksum.Algorithm {
-			return nil
+		if algorithm != "" && algorithm != source.Checksum.Algorithm {
+			digest, err := b.digestRange(source, 0, source.Size, algorithm)
+			if err != nil {
+				return err
+			}
+			object.ETag, object.Checksum, object.Parts = digest.ETag, digest.Checksum, nil
 		}
-		digest, err := b.digestRange(source, 0, source.Size, algorithm)
-		object.ETag, object.Checksum, object.Parts = digest.ETag, digest.Checksum, nil
-		return err
+		return pending.recordBlob(source.BlobID)
 	})
 	if err != nil {
 		return output, err
@@ -152,7 +156,7 @@ func (b *backend) CopyObject(
 	if object.BlobID, object.Size = source.BlobID, source.Size; keepsHeaders {
 		object.Headers = source.Headers
 	}
-	if err := b.putObject(ctx, bucket, object, write); err != nil {
+	if err := b.putObject(ctx, pending, write); err != nil {
 		return output, err
 	}
 	output.CopyObjectResult = &s3response.CopyObjectResult{

@@ -71,7 +71,7 @@ func (w *checksumWriter) Write(data []byte) (int, error) {
 }
 
 // joinParts stores the parts as one blob. It downloads those that cachedFiles lacks into a file.
-func (r *completer) joinParts(c *completion, cachedFiles []*spoolFile, options []client.Option) error {
+func (r *completer) joinParts(c *completion, cachedFiles []*spoolFile, pending *pendingWrite) error {
 	downloads, err := r.spool.createFile()
 	if err != nil {
 		return err
@@ -106,7 +106,10 @@ func (r *completer) joinParts(c *completion, cachedFiles []*spoolFile, options [
 	}
 	if err == nil {
 		close(c.hasBlobID)
-		_, err = c.cluster.PutWithID(r.ctx, c.blobID, io.NewSectionReader(parts, 0, size), options...)
+		err = pending.recordBlob(c.blobID)
+	}
+	if err == nil {
+		_, err = c.cluster.PutWithID(r.ctx, c.blobID, io.NewSectionReader(parts, 0, size), pending.getOptions()...)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -91,6 +92,8 @@ type body struct {
 	formMD5 string
 	// uploadID is set for a part.
 	uploadID string
+	// prepareUpload, if set, precedes the upload of the received content. Its error ends the request.
+	prepareUpload func(client.ID) error
 }
 
 // Read reports a failure of the client's connection as the client's error.
@@ -185,14 +188,18 @@ func (s *spool) storeBody(
 	}
 	defer r.startKeepAlive(s.ctx, time.Now())()
 	cluster := s.gateways.getCallerClient(ctx)
-	var certificate *client.Certificate
-	if file == nil {
-		certificate, err = cluster.PutBytes(s.ctx, memory, options...)
+	var received *io.SectionReader
+	if file != nil {
+		id, received = file.id, io.NewSectionReader(file, 0, file.size)
 	} else {
-		certificate, err = cluster.PutWithID(s.ctx, file.id, io.NewSectionReader(file, 0, file.size), options...)
+		received = io.NewSectionReader(bytes.NewReader(memory), 0, digest.Size)
+		id, err = client.ComputeID(bytes.NewReader(memory))
 	}
-	if err != nil {
-		return digest, id, s.gateways.translateError(err)
+	if err == nil && content.prepareUpload != nil {
+		err = content.prepareUpload(id)
 	}
-	return digest, certificate.ID, nil
+	if err == nil {
+		_, err = cluster.PutWithID(s.ctx, id, received, options...)
+	}
+	return digest, id, s.gateways.translateError(err)
 }

@@ -61,16 +61,17 @@ func (b *backend) prepareWrite(
 	return bucket, object, b.committer.checkCurrentObject(bucket, key, c.getCheck())
 }
 
-// putObject commits object, whose retention reference exists.
-func (b *backend) putObject(ctx context.Context, bucket *catalog.Bucket, object *catalog.Object, write catalog.Write) error {
+// putObject commits pending, whose retention reference exists.
+func (b *backend) putObject(ctx context.Context, pending *pendingWrite, write catalog.Write) error {
 	getRequest(ctx).queued.waitForEarlierWrites(b.ctx)
-	commit, err := b.committer.commitObject(b.getWriter(ctx), bucket, object, func() (catalog.Commit, error) {
-		return b.Catalog.PutObject(b.ctx, bucket, object, write)
+	commit, err := pending.commitWrite(b.getWriter(ctx), func() (catalog.Commit, error) {
+		write.IsPending = true
+		return b.Catalog.PutObject(b.ctx, pending.bucket, pending.object, write)
 	})
 	if getRequest(ctx).queued.leaveQueue(); err != nil {
 		return err
 	}
-	getRequest(ctx).Set(blobIDHeader, object.BlobID.String())
+	getRequest(ctx).Set(blobIDHeader, pending.object.BlobID.String())
 	getRequest(ctx).isSkipped = commit.IsSkipped
 	return b.committer.finishCommit(commit)
 }
@@ -95,12 +96,15 @@ func (b *backend) PutObject(
 		content.size = getFormFileSizeLimit(int64(r.Request().Header.ContentLength()), b.MaxObjectSize)
 	}
 	write := catalog.Write{Order: b.getWriteOrder(ctx), Check: c.getCheck()}
-	digest, id, err := b.spool.storeBody(ctx, content, b.committer.assignReference(object, write.Order)...)
+	pending := b.committer.beginWrite(bucket, object, write.Order)
+	defer pending.endWrite()
+	content.prepareUpload = pending.recordBlob
+	digest, id, err := b.spool.storeBody(ctx, content, pending.getOptions()...)
 	if err != nil {
 		return output, err
 	}
 	object.BlobID, object.Size, object.ETag, object.Checksum = id, digest.Size, digest.ETag, digest.Checksum
-	if err := b.putObject(ctx, bucket, object, write); err != nil {
+	if err := b.putObject(ctx, pending, write); err != nil {
 		return output, err
 	}
 	output.ETag, output.ChecksumType = object.ETag, types.ChecksumType(object.Checksum.Type)

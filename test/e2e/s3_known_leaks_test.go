@@ -3,12 +3,16 @@ package e2e_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
+	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -78,9 +82,9 @@ func TestS3RepeatedDeletionWaitsForTheEndOfTheSignedURL(t *testing.T) {
 	s.readContent().requireStatus(t, http.StatusNotFound)
 }
 
+// Bug 7942.
 func TestS3SignedURLDoesNotReadAnInterruptedWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 7942)
 	s := startSignedURLSetup(t)
 	s.link.setHandler(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPut {
@@ -93,6 +97,32 @@ func TestS3SignedURLDoesNotReadAnInterruptedWrite(t *testing.T) {
 	require.Error(t, s.b.putObject("key", []byte("content")))
 	s.server.waitUntilCollected(t)
 	s.readContent().requireStatus(t, http.StatusNotFound)
+}
+
+// Bug 7942.
+func TestS3SignedURLDoesNotReadTheWriteOfACrashedInstance(t *testing.T) {
+	t.Parallel()
+	s := startSignedURLSetup(t)
+	s.link.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut || !strings.HasPrefix(r.URL.Query().Get("reference"), "s3/") {
+			s.link.gateway.ServeHTTP(w, r)
+			return
+		}
+		s.link.gateway.ServeHTTP(httptest.NewRecorder(), r)
+		<-r.Context().Done()
+	})
+	var upload sync.WaitGroup
+	upload.Go(func() { assert.Error(t, s.b.putObject("key", []byte("content"))) })
+	waitUntil(t, func(c *assert.CollectT) { s.readContent().requireStatus(c, http.StatusOK) })
+	s.server.process.stopWithSignal(t, syscall.SIGKILL)
+	upload.Wait()
+	s.link.setHandler(s.link.gateway.ServeHTTP)
+	s.server.startProcess(t)
+	time.Sleep(catalog.PendingWriteTimeout)
+	waitUntil(t, func(c *assert.CollectT) { s.readContent().requireStatus(c, http.StatusNotFound) })
+	output, err := s.server.runCommand("orphans", "list")
+	require.NoError(t, err, output)
+	require.Contains(t, output, computeID([]byte("content")))
 }
 
 func TestS3SignedURLDoesNotReadAnOrphan(t *testing.T) {

@@ -102,8 +102,11 @@ func TestReplacingAnObjectQueuesOnlyItsOldReference(t *testing.T) {
 		first, second := f.beginUpload(t, "key"), f.beginUpload(t, "key")
 		second.Size, second.Headers = 1<<40, map[string][]byte{"x-amz-meta-a": {0xff, 0xe9}}
 		require.NoError(t, f.commitUpload(t.Context(), first))
-		require.NoError(t, f.commitUpload(t.Context(), second))
-		require.NoError(t, f.DiscardObject(t.Context(), f.bucket, second.Object))
+		secondReference := Reference{second.Reference, second.BlobID, f.bucket.Owner}
+		require.NoError(t, f.BeginWrite(t.Context(), secondReference))
+		_, err := f.PutObject(t.Context(), f.bucket, second.Object, Write{Order: f.beginWrite(t).Order, IsPending: true})
+		require.NoError(t, err)
+		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket.Name, secondReference))
 		actual, err := openFixture(t, f.location).FindObject(t.Context(), f.bucket, "key")
 		require.NoError(t, err)
 		require.Equal(t, second.Object, actual)
@@ -117,7 +120,9 @@ func TestGarbageIsRetainedUntilItsBucketIsPurged(t *testing.T) {
 		deleted, failed := f.beginUpload(t, "key"), f.beginUpload(t, "key")
 		require.NoError(t, f.commitUpload(t.Context(), deleted))
 		require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
-		require.NoError(t, f.DiscardObject(t.Context(), f.bucket, failed.Object))
+		failedReference := Reference{failed.Reference, failed.BlobID, f.bucket.Owner}
+		require.NoError(t, f.BeginWrite(t.Context(), failedReference))
+		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket.Name, failedReference))
 		_, err := f.DeleteBucket(t.Context(), f.bucket, confirmCaller)
 		require.NoError(t, err)
 		for _, step := range []struct{ purgedBucket, expectedName string }{{"other", failed.Reference}, {"bucket", deleted.Reference}} {

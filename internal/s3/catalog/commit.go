@@ -30,6 +30,8 @@ type Write struct {
 	IsPublication bool
 	// BaseSequence, if set, refuses the write with ErrObjectChanged once its key has a write with a higher sequence.
 	BaseSequence *int64
+	// IsPending is set if BeginWrite has recorded the object's reference. The write is refused once that record has been released.
+	IsPending bool
 }
 
 // Commit is the result of a write.
@@ -106,6 +108,11 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 		}
 		if current != nil && next.ModifiedAt.Before(current.ModifiedAt) {
 			next.ModifiedAt = current.ModifiedAt
+		}
+		if write.IsPending {
+			if err := t.requireChange(ErrWriteExpired, deletePendingWrite, next.Reference, &next.BlobID); err != nil {
+				return commit, err
+			}
 		}
 		// A repeated completion has a higher sequence than the reference that it commits.
 		if name, _ := ParseName(next.Reference); name.Sequence < write.Order.Sequence {

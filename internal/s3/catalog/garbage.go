@@ -27,21 +27,6 @@ func (t *transaction) saveGarbage(bucketName string, reference Reference, releas
 		append(reference.getColumns(), bucketName, releasedAt)...)
 }
 
-// DiscardObject makes the retention reference of a failed write due, unless the write has committed after all. The key's
-// lock makes it wait for a commit in progress.
-func (c *Catalog) DiscardObject(ctx context.Context, bucket *Bucket, object *Object) error {
-	return c.runTransaction(ctx, func(t *transaction) error {
-		if err := t.lockKey(bucket, object.Key); err != nil {
-			return err
-		}
-		current, err := t.findObject(bucket, object.Key)
-		if err != nil || current != nil && current.Reference == object.Reference {
-			return err
-		}
-		return t.queueGarbage(bucket.Name, Reference{object.Reference, object.BlobID, bucket.Owner}, dueNow)
-	})
-}
-
 // ClaimGarbage returns up to limit references that were released by cutoff. It moves them to the end of the queue, so
 // that they are due again after ClaimDuration, and failing deletions delay no others.
 func (c *Catalog) ClaimGarbage(ctx context.Context, cutoff time.Time, limit int) ([]Reference, error) {

@@ -93,6 +93,8 @@ func (c *Catalog) FinishRestore(ctx context.Context) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if err := t.runStatement("DELETE FROM restored_keys"); err != nil {
 			return err
+		} else if err := t.runStatement("DELETE FROM pending_writes"); err != nil { // The restore has found their references.
+			return err
 		}
 		return t.runStatement("UPDATE catalog_state SET is_backup = FALSE, checkpoint_name = $1, checkpoint_era = $2", c.newCheckpointName(), restoredEra)
 	})

@@ -91,9 +91,13 @@ func (c *Catalog) IsGarbage(ctx context.Context, reference Reference) (isGarbage
 
 // ClaimMoves returns up to limit retention references whose moves are due at now, and makes them due again after ClaimDuration.
 func (c *Catalog) ClaimMoves(ctx context.Context, now time.Time, limit int) ([]Reference, error) {
-	const condition = " FROM retention_moves WHERE due_at <= $1 ORDER BY due_at LIMIT "
+	return c.claimDueReferences(ctx, "retention_moves", now, limit)
+}
+
+func (c *Catalog) claimDueReferences(ctx context.Context, table string, now time.Time, limit int) ([]Reference, error) {
+	condition := " FROM " + table + " WHERE due_at <= $1 ORDER BY due_at LIMIT "
 	return claimRows[Reference](ctx, c, "SELECT due_at"+condition+"1",
-		"UPDATE retention_moves SET due_at = $3 WHERE (reference, blob_id) IN (SELECT reference, blob_id"+condition+"$2"+
+		"UPDATE "+table+" SET due_at = $3 WHERE (reference, blob_id) IN (SELECT reference, blob_id"+condition+"$2"+
 			c.getSkipLockedClause()+") RETURNING reference, blob_id, owner", now, limit)
 }
 

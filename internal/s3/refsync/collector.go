@@ -44,6 +44,12 @@ func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
 			getTime: c.catalog.GetEarliestTime, claim: c.catalog.ClaimMoves, execute: c.shareMove,
 		}.run(ctx, logger)
 	})
+	moves.Go(func() {
+		queue[catalog.Reference]{
+			concurrency: garbageConcurrency, failureMessage: "ending an interrupted write failed, and will be retried",
+			getTime: c.catalog.GetEarliestTime, claim: c.catalog.ClaimPendingWrites, execute: c.endPendingWrite,
+		}.run(ctx, logger)
+	})
 	queue[catalog.Reference]{
 		concurrency: garbageConcurrency, failureMessage: "deleting an unused reference failed, and will be retried",
 		getTime: c.catalog.GetEarliestTime, claim: c.claimGarbage, execute: c.deleteGarbage,
@@ -59,6 +65,16 @@ func (c *Collector) queueMissingMoves(ctx context.Context, logger *slog.Logger) 
 		}
 		logger.Warn("queueing the moves of deleted content failed, and will be retried", "error", err)
 	}
+}
+
+// endPendingWrite ends a write that has timed out. Stored content becomes an orphan, since the catalog may be a snapshot that lacks the commit.
+func (c *Collector) endPendingWrite(ctx context.Context, reference catalog.Reference) error {
+	if isLive, err := c.cluster.IsReferenceLive(ctx, reference); err != nil {
+		return err
+	} else if isLive {
+		return c.catalog.OrphanWrite(ctx, reference)
+	}
+	return c.catalog.DiscardWrite(ctx, "", reference)
 }
 
 func (c *Collector) claimGarbage(ctx context.Context, now time.Time, limit int) ([]catalog.Reference, error) {

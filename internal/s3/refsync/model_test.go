@@ -296,8 +296,10 @@ func (m *model) startRequest() {
 // runRequest follows the steps of package s3.
 func (m *model) runRequest(ctx context.Context, r request) {
 	var err error
+	var reference catalog.Reference
 	if r.next != nil {
-		reference := catalog.Reference{Name: r.next.Reference, BlobID: r.next.BlobID, Owner: owner}
+		reference = catalog.Reference{Name: r.next.Reference, BlobID: r.next.BlobID, Owner: owner}
+		assert.NoError(m, m.catalog.BeginWrite(ctx, reference))
 		if r.isCopy {
 			err = m.cluster.AddReference(ctx, reference, client.Private, nil)
 		} else {
@@ -317,7 +319,7 @@ func (m *model) runRequest(ctx context.Context, r request) {
 	}
 	if err != nil {
 		if r.next != nil && m.cluster.runStep(ctx, "discard "+r.next.Reference, func() {}) == nil {
-			assert.NoError(m, m.catalog.DiscardObject(ctx, m.bucket, r.next))
+			assert.NoError(m, m.catalog.DiscardWrite(ctx, m.bucket.Name, reference))
 		}
 		return
 	}
@@ -343,7 +345,7 @@ func (m *model) runRequest(ctx context.Context, r request) {
 // commitRequest compares the outcome with the model's, and updates that.
 func (m *model) commitRequest(ctx context.Context, r request) (commit catalog.Commit, err error) {
 	before, previous := m.findRow(r.key), m.keys[r.key]
-	write, next := catalog.Write{Order: r.order}, keyState{sequence: r.order.Sequence, isOverwrite: !r.isVisibilityChange && !r.isConditional}
+	write, next := catalog.Write{Order: r.order, IsPending: true}, keyState{sequence: r.order.Sequence, isOverwrite: !r.isVisibilityChange && !r.isConditional}
 	if r.isConditional {
 		write.Check = func(current *catalog.Object) error {
 			if current != nil {

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"context"
+	"time"
+)
+
+// A signed token reads through a retention reference as soon as the cluster has it. So a write records that reference first, and
+// its commit removes the record. Whichever transaction removes it decides the outcome, so no write commits after its release.
+
+// PendingWriteTimeout is how long a pending write lasts without RenewPendingWrite.
+const PendingWriteTimeout = 30 * time.Second
+
+// BeginWrite records the retention reference of a write, before the cluster gets it.
+func (c *Catalog) BeginWrite(ctx context.Context, reference Reference) error {
+	return c.runStatement(ctx, "INSERT INTO pending_writes VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
+		append(reference.getColumns(), c.GetLatestTime().Add(PendingWriteTimeout))...)
+}
+
+// RenewPendingWrite restarts the timeout of the write whose retention reference is called name.
+func (c *Catalog) RenewPendingWrite(ctx context.Context, name string) error {
+	return c.runStatement(ctx, "UPDATE pending_writes SET due_at = $2 WHERE reference = $1", name, c.GetLatestTime().Add(PendingWriteTimeout))
+}
+
+const deletePendingWrite = "DELETE FROM pending_writes WHERE reference = $1 AND blob_id = $2"
+
+// DiscardWrite makes reference due, unless its write has committed.
+func (c *Catalog) DiscardWrite(ctx context.Context, bucketName string, reference Reference) error {
+	return c.releasePendingWrite(ctx, bucketName, reference, dueNow)
+}
+
+// OrphanWrite makes reference an orphan, unless its write has committed.
+func (c *Catalog) OrphanWrite(ctx context.Context, reference Reference) error {
+	return c.releasePendingWrite(ctx, "", reference, neverDue)
+}
+
+func (c *Catalog) releasePendingWrite(ctx context.Context, bucketName string, reference Reference, releasedAt time.Time) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if rowCount, err := t.countChanges(deletePendingWrite, reference.Name, &reference.BlobID); rowCount == 0 {
+			return err
+		}
+		return t.queueGarbage(bucketName, reference, releasedAt)
+	})
+}
+
+// ClaimPendingWrites returns the references of up to limit writes that have timed out at now, and makes them due again after ClaimDuration.
+func (c *Catalog) ClaimPendingWrites(ctx context.Context, now time.Time, limit int) ([]Reference, error) {
+	return c.claimDueReferences(ctx, "pending_writes", now, limit)
+}

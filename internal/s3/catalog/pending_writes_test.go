@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Bug 7942.
+func TestWriteDoesNotCommitAfterItsReferenceHasBecomeAnOrphan(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		upload := f.beginUpload(t, "key")
+		reference := Reference{upload.Reference, upload.BlobID, f.bucket.Owner}
+		startTime := f.GetEarliestTime()
+		require.NoError(t, f.BeginWrite(t.Context(), reference))
+		claimed, err := f.ClaimPendingWrites(t.Context(), startTime.Add(PendingWriteTimeout-time.Second), 10)
+		require.NoError(t, err)
+		require.Empty(t, claimed)
+		claimed, err = f.ClaimPendingWrites(t.Context(), f.GetLatestTime().Add(PendingWriteTimeout+time.Second), 10)
+		require.NoError(t, err)
+		require.Equal(t, []Reference{reference}, claimed)
+
+		require.NoError(t, f.OrphanWrite(t.Context(), reference))
+		require.NoError(t, f.RenewPendingWrite(t.Context(), reference.Name))
+		_, err = f.PutObject(t.Context(), f.bucket, upload.Object, Write{Order: f.beginWrite(t).Order, IsPending: true})
+		require.ErrorIs(t, err, ErrWriteExpired)
+		orphanCount, err := f.CountOrphans(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, orphanCount)
+	})
+}
