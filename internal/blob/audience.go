@@ -1,5 +1,7 @@
 package blob
 
+import "encoding/binary"
+
 // Scope selects the private references of an Audience's owner that allow it to read.
 type Scope uint8
 
@@ -40,6 +42,22 @@ func (a Audience) includesReference(reference Reference) bool {
 		return reference.Name == a.ReferenceName
 	}
 	return false
+}
+
+// maxScopePrefixSize exceeds the size of each prefix that IsS3 and IsRetained look for.
+const maxScopePrefixSize = 32
+
+// ExcludesEncodedReference reports, without an allocation, whether an encoded record has another owner than a, or a prefix that
+// its scope excludes. It returns false for a record without a reference and for a malformed one.
+func (a Audience) ExcludesEncodedReference(encoded []byte) bool {
+	const ownerStart = commonFieldsSize + addedFieldsSize
+	if len(encoded) < ownerStart || encoded[0] != recordVersion && encoded[0] != intentRecordVersion {
+		return false
+	}
+	nameStart := ownerStart + int(encoded[ownerStart-3])
+	prefixEnd := nameStart + min(int(binary.BigEndian.Uint16(encoded[ownerStart-2:])), maxScopePrefixSize)
+	return prefixEnd <= len(encoded) && (string(encoded[ownerStart:nameStart]) != a.Owner ||
+		a.Scope != ScopeReference && !a.includesReference(Reference{Name: string(encoded[nameStart:prefixEnd])}))
 }
 
 // WidenScope returns the audience of all private references of the same owner.

@@ -98,21 +98,63 @@ func (x *index) getRow(id blob.ID, key string) ([]byte, error) {
 	return value, nil
 }
 
+// copyBufferedRows returns the row changes of blob id, and whether its stored rows are dropped. It must precede a read of
+// Pebble: a row leaves the buffer only after Pebble has it.
+func (x *index) copyBufferedRows(id blob.ID) (changes rowChanges, isDropped bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	changes = rowChanges{}
+	buffer := &x.buffers[x.params.GetPartition(id)]
+	for key, buffered := range buffer.rows[id] {
+		changes[key] = buffered.value
+	}
+	return changes, buffer.dropSequence > x.durableSequence
+}
+
+// visitRowValues calls visit, in no order, with the value of each row of blob id in [start, next). It chooses next, at most end, so
+// that it reads at most limit rows from Pebble. A value is valid only during its call.
+func (x *index) visitRowValues(id blob.ID, start, end string, limit int, visit func(value []byte)) (next string, err error) {
+	if !x.openLock.TryRLock() {
+		return "", ErrClosed
+	}
+	defer x.openLock.RUnlock()
+	changes, isDropped := x.copyBufferedRows(id)
+	if !isDropped {
+		iterator, err := x.db.NewIter(&pebble.IterOptions{LowerBound: getRowKey(id, start), UpperBound: getRowKey(id, end)})
+		if err != nil {
+			return "", x.classifyReadError(err)
+		}
+		for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+			key := iterator.Key()[1+len(id):]
+			if limit--; limit < 0 {
+				end = string(key)
+				break
+			} else if _, isChanged := changes[string(key)]; !isChanged {
+				var value []byte
+				if value, err = iterator.ValueAndErr(); err == nil {
+					visit(value)
+				}
+			}
+		}
+		if err := errors.Join(err, iterator.Close()); err != nil {
+			return "", x.classifyReadError(err)
+		}
+	}
+	for key, value := range changes {
+		if value != nil && start <= key && key < end {
+			visit(value)
+		}
+	}
+	return end, nil
+}
+
 // readRows returns the first limit rows of blob id with keys in [start, end), as they are after pending.
 func (x *index) readRows(id blob.ID, start, end string, limit int, pending rowChanges) ([]row, error) {
 	if !x.openLock.TryRLock() {
 		return nil, ErrClosed
 	}
 	defer x.openLock.RUnlock()
-	// The buffer is read first: a row leaves it only after Pebble has it.
-	changes := rowChanges{}
-	x.mutex.RLock()
-	buffer := &x.buffers[x.params.GetPartition(id)]
-	for key, buffered := range buffer.rows[id] {
-		changes[key] = buffered.value
-	}
-	isDropped := buffer.dropSequence > x.durableSequence
-	x.mutex.RUnlock()
+	changes, isDropped := x.copyBufferedRows(id)
 	maps.Copy(changes, pending)
 
 	var rows []row
