@@ -217,12 +217,11 @@ func TestS3DeletedKeyFinishesNoWrite(t *testing.T) {
 func TestS3WithdrawalRemovesTheReferenceOfAKilledPublication(t *testing.T) {
 	t.Parallel()
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
-	for name, request := range map[string]*http.Request{
-		"acl":    s.signRequest(t, http.MethodPut, "/acl/key?acl", "", "X-Amz-Acl", "public-read"),
-		"upload": s.signRequest(t, http.MethodPut, "/upload/key", "upload", "X-Amz-Acl", "public-read"),
-	} {
+	for name, publication := range map[string]struct{ target, body string }{"acl": {"/acl/key?acl", ""}, "upload": {"/upload/key", "upload"}} {
 		b, _ := s.createBucketWithObject(t, name)
 		s.server.waitUntilCollected(t)
+		// A request that was signed over 5 s before the object's upload would be refused.
+		request := s.signRequest(t, http.MethodPut, publication.target, publication.body, "X-Amz-Acl", "public-read")
 		victim := s.server.process
 		s.proxy.setHandler(func(r *http.Request, forward func() int) {
 			if forward() < http.StatusMultipleChoices && isGrantAddition(r) {
