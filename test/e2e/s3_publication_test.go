@@ -270,7 +270,7 @@ func TestS3UploadOfTheSameBytesKeepsTheGrant(t *testing.T) {
 	b := createS3Bucket(t, s.server.url, s.alice, "bucket", "public-read")
 	require.NoError(t, b.putObject("key", []byte("content")))
 	s.proxy.setHandler(func(r *http.Request, forward func() int) {
-		assert.NotEqual(t, http.MethodDelete, r.Method)
+		assert.False(t, r.Method == http.MethodDelete && strings.Contains(r.URL.Query().Get("reference"), "/grant-"), "%s", r.URL) // A move deletes another reference.
 		forward()
 	})
 	require.NoError(t, b.putObject("key", []byte("content")))
