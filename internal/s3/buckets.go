@@ -27,7 +27,7 @@ func (b *backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	bucket, err := b.Catalog.CreateBucket(b.ctx, *input.Bucket, getAccount(ctx).Access, isPublic, b.getWriter(ctx).confirmCaller)
+	bucket, err := b.Catalog.CreateBucket(b.ctx, *input.Bucket, getAccount(ctx).Access, isPublic, b.getWriteOrder(ctx), b.getWriter(ctx).confirmCaller)
 	switch {
 	case err != nil:
 		return err
@@ -48,7 +48,7 @@ func (b *backend) DeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	for {
-		entries, err := b.Catalog.DeleteBucket(b.ctx, bucket, b.getWriter(ctx).confirmCaller)
+		entries, err := b.Catalog.DeleteBucket(b.ctx, bucket, b.getWriteOrder(ctx), b.getWriter(ctx).confirmCaller)
 		if err != nil || len(entries) == 0 {
 			return err
 		}
@@ -131,7 +131,7 @@ func (b *backend) PutBucketCors(ctx context.Context, name string, configuration 
 	if err := b.confirmCaller(ctx); err != nil {
 		return err
 	}
-	return b.Catalog.SetCORS(b.ctx, bucket, string(configuration), b.getWriter(ctx).confirmCaller)
+	return b.Catalog.SetCORS(b.ctx, bucket, string(configuration), b.getWriteOrder(ctx), b.getWriter(ctx).confirmCaller)
 }
 
 func (b *backend) DeleteBucketCors(ctx context.Context, name string) error {

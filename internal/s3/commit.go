@@ -75,18 +75,6 @@ type committer struct {
 	copies    *restore.CopyInvalidator
 }
 
-// checkCurrentObject refuses a write before it stores anything. The commit checks again. check may be nil.
-func (c *committer) checkCurrentObject(bucket *catalog.Bucket, key string, check catalog.Precondition) error {
-	if check == nil {
-		return nil
-	}
-	current, err := c.catalog.FindObject(c.ctx, bucket, key)
-	if err != nil {
-		return err
-	}
-	return check(current)
-}
-
 // confirmWriter must directly precede step 2.
 func (c *committer) confirmWriter(w writer) error {
 	if err := c.accounts.checkAccount(w.account, true); err != nil {

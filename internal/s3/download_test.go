@@ -25,7 +25,7 @@ func newDownloadFixture(t *testing.T) downloadFixture {
 	database, err := catalog.Open(t.Context(), catalogtest.NewSQLiteLocation(t))
 	require.NoError(t, err)
 	t.Cleanup(func() { database.Close() })
-	bucket, err := database.CreateBucket(t.Context(), "bucket", "owner", true, func() error { return nil })
+	bucket, err := database.CreateBucket(t.Context(), "bucket", "owner", true, catalog.Order{}, func() error { return nil })
 	require.NoError(t, err)
 	return downloadFixture{t, database, bucket}
 }

@@ -58,7 +58,7 @@ func (b *backend) prepareWrite(
 	if err != nil {
 		return nil, nil, err
 	}
-	return bucket, object, b.committer.checkCurrentObject(bucket, key, c.getCheck())
+	return bucket, object, b.Catalog.CheckPrecondition(b.ctx, bucket, key, b.getWriteOrder(ctx), c.getCheck())
 }
 
 // putObject commits pending, whose retention reference exists.

@@ -54,7 +54,7 @@ func runS3Script(t *testing.T, test func(*testing.T, s3Script)) {
 		result.catalog = result.openCatalog(result.path)
 		result.catalog.SetEraSource(result.service.GetEra)
 		var err error
-		result.bucket, err = result.catalog.CreateBucket(t.Context(), "bucket", alice, false, func() error { return nil })
+		result.bucket, err = result.catalog.CreateBucket(t.Context(), "bucket", alice, false, catalog.Order{}, func() error { return nil })
 		require.NoError(t, err)
 		test(t, result)
 	})

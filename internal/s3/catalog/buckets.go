@@ -32,19 +32,22 @@ func (b *Bucket) getColumns() []any {
 func newNoSuchBucketError(name string) error { return s3err.GetBucketErr(s3err.ErrNoSuchBucket, name) }
 
 // CreateBucket adds a bucket unless the name is taken, and returns the bucket that then has the name.
-// It calls confirmCaller before it commits a new one.
+// It calls confirmCaller before it commits a new one. A retry of the call that has added one returns the bucket that it describes.
 func (c *Catalog) CreateBucket(
-	ctx context.Context, name, owner string, isPublic bool, confirmCaller func() error,
+	ctx context.Context, name, owner string, isPublic bool, order Order, confirmCaller func() error,
 ) (result *Bucket, err error) {
 	bucket := Bucket{Name: name, ID: rand.Int64(), Owner: owner, IsPublic: isPublic, CreatedAt: time.Now()}
-	err = c.runTransaction(ctx, func(t *transaction) error {
+	result = &bucket
+	err = c.changeBucket(ctx, name, order, func(t *transaction) (bool, error) {
 		// The update changes nothing, but makes the statement return an existing row.
-		result, err = queryRow[Bucket](t.ctx, t, nil, `INSERT INTO buckets VALUES ($1, $2, $3, $4, $5, $6)
+		stored, err := queryRow[Bucket](t.ctx, t, nil, `INSERT INTO buckets VALUES ($1, $2, $3, $4, $5, $6)
 			ON CONFLICT (name) DO UPDATE SET cors = buckets.cors RETURNING *`, bucket.getColumns()...)
-		if err != nil || result.ID != bucket.ID {
-			return err
+		if err != nil {
+			return false, err
+		} else if result = stored; stored.ID != bucket.ID {
+			return false, nil
 		}
-		return confirmCaller()
+		return true, confirmCaller()
 	})
 	return result, err
 }
@@ -62,42 +65,42 @@ func (c *Catalog) ListBuckets(ctx context.Context, owner, prefix, after string, 
 }
 
 // SetCORS replaces the CORS configuration of bucket. It calls confirmCaller with the bucket locked.
-func (c *Catalog) SetCORS(ctx context.Context, bucket *Bucket, configuration string, confirmCaller func() error) error {
-	return c.runTransaction(ctx, func(t *transaction) error {
+func (c *Catalog) SetCORS(ctx context.Context, bucket *Bucket, configuration string, order Order, confirmCaller func() error) error {
+	return c.changeBucket(ctx, bucket.Name, order, func(t *transaction) (bool, error) {
 		if err := t.requireChange(newNoSuchBucketError(bucket.Name),
 			"UPDATE buckets SET cors = $1 WHERE id = $2", configuration, bucket.ID); err != nil {
-			return err
+			return false, err
 		}
-		return confirmCaller()
+		return true, confirmCaller()
 	})
 }
 
 // DeleteBucket removes a bucket that has no objects, with its multipart uploads. It calls confirmCaller with the bucket
 // locked. While the outbox has entries of the bucket, it only returns some of them, which the caller must execute first.
-func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, confirmCaller func() error) (entries []Entry, err error) {
-	err = c.runTransaction(ctx, func(t *transaction) error {
+func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, order Order, confirmCaller func() error) (entries []Entry, err error) {
+	err = c.changeBucket(ctx, bucket.Name, order, func(t *transaction) (bool, error) {
 		if err := t.acquireLock(bucket.Name, false); err != nil {
-			return err
+			return false, err
 		}
 		rows, err := queryRows[number](t.ctx, t,
 			"SELECT size FROM objects WHERE bucket_id = $1 ORDER BY object_key LIMIT 1", bucket.ID)
 		if err != nil {
-			return err
+			return false, err
 		} else if len(rows) > 0 {
-			return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, bucket.Name)
+			return false, s3err.GetBucketErr(s3err.ErrBucketNotEmpty, bucket.Name)
 		}
 		entries, err = queryRows[Entry](t.ctx, t, selectEntries+" WHERE bucket_id = $1 LIMIT $2", bucket.ID, bucketEntryLimit)
 		if err != nil || len(entries) > 0 {
-			return cmp.Or(err, t.requireReplication())
+			return false, cmp.Or(err, t.requireReplication())
 		}
 		// The references of their parts expire by themselves.
 		if err := t.runStatement("DELETE FROM uploads WHERE bucket_id = $1", bucket.ID); err != nil {
-			return err
+			return false, err
 		}
 		if err := t.requireChange(newNoSuchBucketError(bucket.Name), "DELETE FROM buckets WHERE id = $1", bucket.ID); err != nil {
-			return err
+			return false, err
 		}
-		return confirmCaller()
+		return true, confirmCaller()
 	})
 	return entries, err
 }

@@ -32,7 +32,7 @@ func openFixture(t *testing.T, location string) fixture {
 	c, err := Open(t.Context(), location)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
-	bucket, err := c.CreateBucket(t.Context(), "bucket", "owner", false, confirmCaller)
+	bucket, err := c.CreateBucket(t.Context(), "bucket", "owner", false, Order{}, confirmCaller)
 	require.NoError(t, err)
 	return fixture{c, location, bucket}
 }
@@ -123,7 +123,7 @@ func TestGarbageIsRetainedUntilItsBucketIsPurged(t *testing.T) {
 		failedReference := Reference{failed.Reference, failed.BlobID, f.bucket.Owner}
 		require.NoError(t, f.BeginWrite(t.Context(), failedReference))
 		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket.Name, failedReference))
-		_, err := f.DeleteBucket(t.Context(), f.bucket, confirmCaller)
+		_, err := f.DeleteBucket(t.Context(), f.bucket, Order{}, confirmCaller)
 		require.NoError(t, err)
 		for _, step := range []struct{ purgedBucket, expectedName string }{{"other", failed.Reference}, {"bucket", deleted.Reference}} {
 			_, err := f.PurgeGarbage(t.Context(), step.purgedBucket)
@@ -146,7 +146,7 @@ func TestBucketIsDeletedOnlyAfterItsTombstones(t *testing.T) {
 		require.Len(t, commit.Entries, 1, "the tombstone replaces the add")
 		require.True(t, commit.Entries[0].IsTombstone)
 		for _, expected := range [][]Entry{commit.Entries, nil} {
-			entries, err := f.DeleteBucket(t.Context(), f.bucket, confirmCaller)
+			entries, err := f.DeleteBucket(t.Context(), f.bucket, Order{}, confirmCaller)
 			require.NoError(t, err)
 			require.Equal(t, expected, entries)
 			require.NoError(t, f.DeleteEntries(t.Context(), entries...))
@@ -214,7 +214,7 @@ func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f fixture) {
 		other, deleted, upload := openFixture(t, f.location), make(chan error), f.beginUpload(t, "key")
 		deleteBucket := func() error {
-			_, err := other.DeleteBucket(t.Context(), f.bucket, confirmCaller)
+			_, err := other.DeleteBucket(t.Context(), f.bucket, Order{}, confirmCaller)
 			return err
 		}
 		upload.Check = func(*Object) error {
@@ -227,7 +227,7 @@ func TestDeletedBucketNeverKeepsAnObject(t *testing.T) {
 
 		require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
 		require.NoError(t, deleteBucket())
-		successor, err := f.CreateBucket(t.Context(), f.bucket.Name, "other", true, confirmCaller)
+		successor, err := f.CreateBucket(t.Context(), f.bucket.Name, "other", true, Order{}, confirmCaller)
 		require.NoError(t, err)
 		require.Equal(t, "other", successor.Owner)
 		object := f.beginUpload(t, "key")

@@ -122,7 +122,7 @@ func (t *transaction) writeKey(bucket *Bucket, key string, next *Object, write W
 		}
 	}
 	if write.Check != nil {
-		if err := write.Check(current); err != nil {
+		if err := checkPrecondition(t.ctx, t, writeTarget{bucket, key, ""}, write.Order, write.Check, current); err != nil {
 			return commit, err
 		}
 		ordered.kind = dependentWrite

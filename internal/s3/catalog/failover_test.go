@@ -64,7 +64,7 @@ func TestReadSucceedsOnAReplicaThatIsPromotedSoonAfterItsRestart(t *testing.T) {
 	require.NoError(t, err)
 	defer replica.Close()
 	replica.SetMaxIdleConns(0)
-	bucket, err := f.CreateBucket(t.Context(), "replicated", "owner", false, confirmCaller)
+	bucket, err := f.CreateBucket(t.Context(), "replicated", "owner", false, Order{}, confirmCaller)
 	require.NoError(t, err)
 	waitForRow := func(query string) {
 		require.Eventually(t, func() bool { return replica.QueryRow(query).Scan(new(any)) == nil }, time.Minute, 50*time.Millisecond)

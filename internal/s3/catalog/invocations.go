@@ -57,19 +57,65 @@ func (r *invocationRecord) provesClockOffset(order Order, last orderedWrite) boo
 		max(lagDifference, -lagDifference) <= lagToleranceSeconds
 }
 
-// getRecordID returns the same ID for all attempts of the invocation of order to write target.
+// getRecordID returns the same ID for all attempts of the invocation of order to write target, also if its bucket has been created again.
 func (target writeTarget) getRecordID(order Order) []byte {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %q %q", target.bucket.ID, target.key, target.part, order.AccessKey, order.Invocation.ID))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", target.bucket.Name, target.key, target.part, order.AccessKey, order.Invocation.ID))
 	return sum[:16]
 }
 
 // findInvocation returns nil if no attempt of the invocation of order has been recorded for target.
-func (t *transaction) findInvocation(target writeTarget, order Order) (*invocationRecord, error) {
+func findInvocation(ctx context.Context, source querier, target writeTarget, order Order) (*invocationRecord, error) {
 	if order.Invocation.ID == "" {
 		return nil, nil
 	}
-	return queryRow[invocationRecord](t.ctx, t, nil, `SELECT recorded_at, is_committed, blob_id, attempt, lag_seconds, key_sequence
+	return queryRow[invocationRecord](ctx, source, nil, `SELECT recorded_at, is_committed, blob_id, attempt, lag_seconds, key_sequence
 		FROM invocations WHERE id = $1`, target.getRecordID(order))
+}
+
+// checkPrecondition calls check for current, the object of target. It ignores a failure if an attempt of the invocation of order
+// has committed, since that attempt has met the precondition, and may have ended it.
+func checkPrecondition(ctx context.Context, source querier, target writeTarget, order Order, check Precondition, current *Object) error {
+	failure := check(current)
+	if failure == nil {
+		return nil
+	}
+	if record, err := findInvocation(ctx, source, target, order); err != nil || record != nil && record.isCommitted {
+		return err
+	}
+	return failure
+}
+
+// CheckPrecondition refuses a write of key early, if its commit would refuse it now. check may be nil.
+func (c *Catalog) CheckPrecondition(ctx context.Context, bucket *Bucket, key string, order Order, check Precondition) error {
+	if check == nil {
+		return nil
+	}
+	current, err := c.FindObject(ctx, bucket, key)
+	if err != nil {
+		return err
+	}
+	return checkPrecondition(ctx, c, writeTarget{bucket, key, ""}, order, check, current)
+}
+
+// changeBucket runs change in a transaction, unless an attempt of the invocation of order has changed a bucket called name.
+func (c *Catalog) changeBucket(ctx context.Context, name string, order Order, change func(*transaction) (isChanged bool, _ error)) error {
+	target := writeTarget{bucket: &Bucket{Name: name}} // No object has the empty key.
+	return c.runTransaction(ctx, func(t *transaction) error {
+		if order.Invocation.ID != "" {
+			if err := t.acquireLock("/invocation/"+string(target.getRecordID(order)), false); err != nil {
+				return err
+			}
+		}
+		if record, err := findInvocation(t.ctx, t, target, order); err != nil {
+			return err
+		} else if record != nil {
+			return t.requireReplication() // The success depends on that commit.
+		}
+		if isChanged, err := change(t); !isChanged || err != nil {
+			return err
+		}
+		return t.saveInvocation(target, order, invocationRecord{recordedAt: c.GetLatestTime().UnixMicro(), isCommitted: true})
+	})
 }
 
 // saveInvocation never replaces the record of a commit.

@@ -158,7 +158,7 @@ func (t *transaction) orderWrite(target writeTarget, write writeAttempt) (isSkip
 	if err := t.checkOrder(write.Order); err != nil {
 		return false, err
 	}
-	record, err := t.findInvocation(target, write.Order)
+	record, err := findInvocation(t.ctx, t, target, write.Order)
 	switch {
 	case err != nil:
 		return false, err

@@ -44,7 +44,7 @@ func TestInstanceWithAWrongClockErasesNothing(t *testing.T) {
 	t.Parallel()
 	location := catalogtest.StartPostgres(t, "fsync=on")
 	fast := openCatalogWithSkew(t, location, 8)
-	bucket, err := fast.CreateBucket(t.Context(), "bucket", "owner", false, func() error { return nil })
+	bucket, err := fast.CreateBucket(t.Context(), "bucket", "owner", false, catalog.Order{}, func() error { return nil })
 	require.NoError(t, err)
 	upload := &catalog.Upload{ID: "id", Key: "key", ExpiresAt: time.Now().Add(-24 * time.Hour)}
 	require.NoError(t, fast.CreateUpload(t.Context(), bucket, upload))

@@ -28,7 +28,7 @@ func createDeletedObject(t *testing.T) (*catalog.Catalog, catalog.Reference) {
 	source, err := catalog.Open(t.Context(), catalogtest.NewSQLiteLocation(t))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, source.Close()) })
-	bucket, err := source.CreateBucket(t.Context(), "bucket", "owner", false, func() error { return nil })
+	bucket, err := source.CreateBucket(t.Context(), "bucket", "owner", false, catalog.Order{}, func() error { return nil })
 	require.NoError(t, err)
 	newWrite := func() catalog.Write {
 		arrival, err := source.RecordArrival(t.Context())

@@ -113,7 +113,7 @@ func newModel(t *testing.T, seed uint64, counts map[string]int) *model {
 	counts["seed"]++
 	legacy, err := catalog.OpenKeys(t.Context(), m.location)
 	require.NoError(t, err)
-	m.bucket, err = legacy.CreateBucket(t.Context(), "bucket", owner, true, func() error { return nil })
+	m.bucket, err = legacy.CreateBucket(t.Context(), "bucket", owner, true, catalog.Order{}, func() error { return nil })
 	require.NoError(t, errors.Join(err, legacy.Close()))
 	database, err := sql.Open("sqlite", m.location)
 	require.NoError(t, err)

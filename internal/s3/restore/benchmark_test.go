@@ -21,7 +21,7 @@ func BenchmarkPrune(b *testing.B) {
 	source, err := catalog.Open(b.Context(), path)
 	require.NoError(b, err)
 	defer source.Close()
-	bucket, err := source.CreateBucket(b.Context(), "bucket", owner, false, func() error { return nil })
+	bucket, err := source.CreateBucket(b.Context(), "bucket", owner, false, catalog.Order{}, func() error { return nil })
 	require.NoError(b, err)
 	database, err := sql.Open("sqlite", path)
 	require.NoError(b, err)

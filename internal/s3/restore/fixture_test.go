@@ -124,7 +124,7 @@ func openFixture(t *testing.T, location string) *fixture {
 	opened, err := catalog.Open(t.Context(), location)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	bucket, err := opened.CreateBucket(t.Context(), "bucket", owner, false, func() error { return nil })
+	bucket, err := opened.CreateBucket(t.Context(), "bucket", owner, false, catalog.Order{}, func() error { return nil })
 	require.NoError(t, err)
 	return &fixture{T: t, catalog: opened, bucket: bucket, cluster: &fakeCluster{
 		live: map[catalog.Reference]client.Visibility{}, disputed: map[catalog.Reference]client.Visibility{},

@@ -60,7 +60,7 @@ func TestPruneKeepsAnObjectWhoseRetentionReferenceIsPublic(t *testing.T) {
 func TestPruneAndRestoreKeepTheObjectsOfAnOwnerWithATrailingSpace(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		var err error
-		f.bucket, err = f.catalog.CreateBucket(f.Context(), "spaced", owner+" ", false, func() error { return nil })
+		f.bucket, err = f.catalog.CreateBucket(f.Context(), "spaced", owner+" ", false, catalog.Order{}, func() error { return nil })
 		require.NoError(f, err)
 		f.putObject("key", "content", false) // The cluster has its reference under the trimmed name.
 		f.pruneAndCollect()
