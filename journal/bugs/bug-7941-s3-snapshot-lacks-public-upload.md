@@ -1,7 +1,11 @@
-# Bug 7941 (open): A snapshot of the S3 catalog cannot delete a public upload that it lacks
+# Bug 7941: A snapshot of the S3 catalog cannot delete a public upload that it lacks
 
 - **Found by:** A developer, as the remainder of [bug 7525](bug-7525-s3-snapshot-lacks-publication.md).
 - **Symptom:** New public content is uploaded within 10 s before a crash, and a snapshot from before that is served without `finish-restore`. The content stays public by ID until `prune`, also after its key is deleted.
 - **Cause:** No row of the snapshot names that blob or its grant.
-- **Possible fix:** The rule of 7525 for every grant, by setting `isPublication` in `replaceObject` always. Each public upload would then take as much longer as a publication does, and could leave a tombstone. It was not applied.
-- **Test:** The expected failure `TestS3SnapshotDeletesAPublicUploadThatItLacks`.
+- **Fix:** Every grant is added only after the catalog's [marker](../design/s3-current-catalog.md#markers) has ended, so that snapshot is refused as outdated. This replaces the rule of 7525 for publications.
+  An instance whose catalog only a read has confirmed acknowledges no write before it has looked up the marker.
+- **Tests:** `TestS3RefusesASnapshotThatLacksAPublicUpload`, which replaces the expected failure because that served the snapshot, and `TestS3SnapshotThatOnlyAReadHasConfirmedAcknowledgesNoWithdrawal`.
+  `TestS3SnapshotRepeatsNoWithdrawnPublication` keeps its assertions, and now drops the markers' tombstones.
+- **Cost:** A public upload waits for a lookup, a deletion and two transactions, which concurrent ones share, and leaves that tombstone. Each check of the catalog has one more lookup.
+- **Not covered:** The cluster forgets the tombstone after the retention. So the snapshot is accepted if no instance has served since the crash, for 7 days by default. That now holds for a publication too.

@@ -37,11 +37,22 @@ unless it comes from a gateway's cache ([bug 7527](../bugs/bug-7527-s3-cache-con
 **A wrong guess:** that a 404 needs as few shards as a read. It needs `2f + 1`, so a catalog that has never served cannot be confirmed with two of four nodes down. `upgrade-refused-withdrawal-stays-public` starts
 exactly such a catalog, and every request now gets 503. A copy of the script stops the nodes after the start instead. For the same reason, an instance replaces its first checkpoint at once, not at its first write.
 
+## Markers
+
+A snapshot cannot end a grant that it lacks, so each grant must first outdate all earlier copies. That needs a change in the cluster that a copy finds without a listing.
+
+| Option | Result |
+|---|---|
+| Replace the checkpoint | It served publications ([bug 7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md)), but takes an upload, which a full cluster refuses (7983), and was too slow for public uploads (7941). |
+| A counter in the expiry of one reference | It would outlast the retention, but the API sets only a relative lifetime. |
+| A live reference for each step | Each needs a stored blob and a later deletion, and one blob would collect all those tombstones. |
+| **A tombstone of a reference that never existed** | One write, which a full cluster accepts. The name is that of the checkpoint and a counter in the catalog. It is forgotten after the retention, but any running instance ends the checkpoint within 10 s. |
+
 ## What remains
 
 - **A copy that lacks only the last 10 s before a crash is accepted.** Deleting a private object changes nothing in the cluster for 48 hours, so the cluster is the same whether or not the copy lacks that deletion.
   No check can tell the two apart unless each write also waits for a record in the cluster. That was not built: writes would wait for a second commit, and a private deletion would fail while the cluster does.
   A withdrawal does leave a tombstone, so reads by key now follow it ([bug 7013](../bugs/bug-7013-s3-nearly-current-catalog-serves-withdrawn-object.md)). So does the outbox ([bug 7521](../bugs/bug-7521-s3-snapshot-repeats-publication.md)).
-  A publication ends the checkpoint first ([bug 7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md)), but a public upload that the copy lacks stays in effect ([bug 7941](../bugs/bug-7941-s3-snapshot-lacks-public-upload.md)).
+  Each grant ends the marker first.
 - **A deletion that 81d8f49 had only queued** is in no record but the lost catalog, so a restore finds the cluster as if it had never happened.
 - **An object that 81d8f49 wrote after the backup** has a name without a catalog ID. The cluster is the same if another catalog of that release wrote it, and ending it would then delete a live object.
