@@ -70,7 +70,9 @@ func (c *Catalog) VisitTombstones(ctx context.Context, visit func([]Entry) error
 func (c *Catalog) QueueUnnamedReferences(ctx context.Context, retentionReferences, grants []Reference) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		for _, reference := range retentionReferences {
-			if err := t.queueGarbage("", reference, neverDue); err != nil {
+			if err := t.runStatement(deletePendingWrite, reference.Name, &reference.BlobID); err != nil {
+				return err
+			} else if err := t.queueGarbage("", reference, neverDue); err != nil {
 				return err
 			}
 		}
