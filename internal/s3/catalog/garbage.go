@@ -5,7 +5,11 @@ import (
 	"time"
 )
 
-const purgeBatchSize = 10000
+const (
+	purgeBatchSize = 10000
+	// purgeLockID keeps a purge from missing the row that a concurrent BeginMove copies from one of its own.
+	purgeLockID = "/purge"
+)
 
 // objectIdentityColumns are equal for the two names of a move, whose common end is random.
 const objectIdentityColumns = "substr(reference, length(reference) - 25), blob_id"
@@ -51,6 +55,9 @@ func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, e
 		"SELECT count(*) FROM (SELECT DISTINCT "+objectIdentityColumns+" FROM garbage WHERE bucket_name = $1) AS objects", bucketName)
 	for changeCount := int64(purgeBatchSize); changeCount == purgeBatchSize && err == nil; {
 		err = c.runTransaction(ctx, func(t *transaction) (err error) {
+			if err := t.acquireLock(purgeLockID, false); err != nil {
+				return err
+			}
 			changeCount, err = t.countChanges(`UPDATE garbage SET released_at = 0 WHERE (reference, blob_id) IN (
 				SELECT reference, blob_id FROM garbage WHERE bucket_name = $1 AND released_at > 0 LIMIT $2`+
 				c.getSkipLockedClause()+")", bucketName, purgeBatchSize)

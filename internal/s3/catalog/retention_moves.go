@@ -109,6 +109,9 @@ func (c *Catalog) BeginMove(ctx context.Context, reference Reference, cutoff tim
 		claimEnd = dueNow.Add(ClaimDuration)
 	}
 	err = c.runTransaction(ctx, func(t *transaction) error {
+		if err := t.acquireLock(purgeLockID, true); err != nil {
+			return err
+		}
 		if err := t.runStatement(`INSERT INTO garbage SELECT $1, blob_id, owner, bucket_name, released_at FROM garbage
 			WHERE reference = $2 AND blob_id = $3 AND released_at > $4 ON CONFLICT DO NOTHING`,
 			retainedName, reference.Name, &reference.BlobID, claimEnd); err != nil {
