@@ -24,3 +24,10 @@ func FuzzExcludesEncodedReference(f *testing.F) {
 		}
 	})
 }
+
+// Bug 8263.
+func TestSignedTokenReadsThroughNoPartReference(t *testing.T) {
+	record := Record{Reference: Reference{Owner: "a", Name: "s3-part/upload"}, Generation: uint32(KindPrivate), ExpiresAt: NoExpiry}
+	require.True(t, Audience{Owner: "a"}.CanRead(&record))
+	require.False(t, Audience{Owner: "a", Scope: ScopeUnretained}.CanRead(&record))
+}

@@ -14,5 +14,10 @@ func (r Reference) IsS3() bool {
 // RetainedPrefix starts the names of the references by which the S3 front end retains deleted content.
 const RetainedPrefix = "s3/retained/"
 
-// IsRetained reports whether the name of r starts with RetainedPrefix. It implies IsS3.
-func (r Reference) IsRetained() bool { return strings.HasPrefix(r.Name, RetainedPrefix) }
+// PartPrefix starts the names of the references by which the S3 front end keeps the parts of an upload. One may name a whole object.
+const PartPrefix = "s3-part/"
+
+// IsRetained reports whether r keeps content that no S3 key has: its name starts with RetainedPrefix or PartPrefix. It implies IsS3.
+func (r Reference) IsRetained() bool {
+	return strings.HasPrefix(r.Name, RetainedPrefix) || strings.HasPrefix(r.Name, PartPrefix)
+}

@@ -93,7 +93,13 @@ func (c *Catalog) DeleteBucket(ctx context.Context, bucket *Bucket, order Order,
 		if err != nil || len(entries) > 0 {
 			return false, cmp.Or(err, t.requireReplication())
 		}
-		// The references of their parts expire by themselves.
+		uploadIDs, err := queryRows[text](t.ctx, t, "SELECT id FROM uploads WHERE bucket_id = $1 AND NOT is_complete", bucket.ID)
+		for index := 0; index < len(uploadIDs) && err == nil; index++ {
+			err = t.deleteParts(bucket, &Upload{ID: string(uploadIDs[index])})
+		}
+		if err != nil {
+			return false, err
+		}
 		if err := t.runStatement("DELETE FROM uploads WHERE bucket_id = $1", bucket.ID); err != nil {
 			return false, err
 		}

@@ -285,7 +285,7 @@ func TestUploadsEndByCompletionAbortOrExpiry(t *testing.T) {
 		stored, err := f.GetUpload(t.Context(), f.bucket, "key", completed.ID)
 		require.NoError(t, err)
 		require.Equal(t, *object.Object, stored.Object)
-		require.ElementsMatch(t, []string{completed.GetPartReference(), aborted.GetPartReference()}, f.claimNames(t))
+		require.ElementsMatch(t, []string{completed.GetPartReference(), aborted.GetPartReference(), expired.GetPartReference()}, f.claimNames(t))
 	})
 }
 

@@ -48,7 +48,7 @@ func (u *Upload) getColumns() []any {
 func (p *Part) getColumns() []any { return []any{jsonColumn{p}} }
 
 // GetPartReference returns the name of the reference to each blob of the upload's parts.
-func (u *Upload) GetPartReference() string { return "s3-part/" + u.ID }
+func (u *Upload) GetPartReference() string { return blob.PartPrefix + u.ID }
 
 // CreateUpload sets the InitialOrigin and InitialSequence of upload, and adds it.
 func (c *Catalog) CreateUpload(ctx context.Context, bucket *Bucket, upload *Upload) error {
@@ -110,10 +110,12 @@ func (c *Catalog) changeUpload(
 }
 
 // PutPart adds or replaces part, unless all parts would then exceed maxTotalSize. The reference to the blob of a
-// replaced part may be shared with other parts, so it is left to expire.
+// replaced part may be shared with other parts, so it is left to expire. That of part is deleted if the upload has ended.
 func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, part Part, order Order, maxTotalSize int64) error {
 	target := writeTarget{bucket, upload.Key, fmt.Sprintf("%s/%d", upload.ID, part.Number)}
-	return c.recordDateRefusal(ctx, target, order, c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
+	isOpen := false
+	err := c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
+		isOpen = true
 		current, err := queryRow[Part](t.ctx, t, nil, "SELECT details FROM parts WHERE upload_id = $1 AND number = $2", upload.ID, part.Number)
 		if err != nil {
 			return err
@@ -137,7 +139,13 @@ func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, p
 			return s3err.GetEntityTooLargeErr(int64(*totalSize), maxTotalSize)
 		}
 		return err
-	}))
+	})
+	if !isOpen && !IsUnavailable(err) {
+		_ = c.runTransaction(ctx, func(t *transaction) error { // Otherwise the reference expires.
+			return t.queueGarbage(bucket.Name, Reference{upload.GetPartReference(), part.BlobID, bucket.Owner}, dueNow)
+		})
+	}
+	return c.recordDateRefusal(ctx, target, order, err)
 }
 
 // ListParts returns up to limit parts whose numbers exceed after, in order.
