@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -113,10 +114,14 @@ func (b *backend) DeleteObjects(
 		}
 		return nil
 	}
+	var awaitsRetry atomic.Bool
 	tombstones, tombstoneContext := errgroup.WithContext(context.Background())
 	tombstones.SetLimit(refsync.EntryConcurrency)
 	err := b.visitTargets(targets, func(index int, target types.ObjectIdentifier) error {
 		commit, err := b.commitDeletion(ctx, *input.Bucket, target, order)
+		if commit.AwaitsRetry {
+			awaitsRetry.Store(true)
+		}
 		if err != nil {
 			return recordOutcome(index, err)
 		}
@@ -126,6 +131,8 @@ func (b *backend) DeleteObjects(
 	})
 	if err := cmp.Or(tombstones.Wait(), err); err != nil {
 		return result, err
+	} else if awaitsRetry.Load() { // An SDK does not retry the error of one key.
+		return result, catalog.ErrOvertaken
 	}
 	for index, target := range targets {
 		if failures[index] == nil {

@@ -43,6 +43,8 @@ type Commit struct {
 	Moves []Reference
 	// IsSkipped is set if the write changes nothing: an earlier attempt has committed, or a later write has had its effect.
 	IsSkipped bool
+	// AwaitsRetry accompanies the ErrOvertaken of a deletion whose next attempt can show that its client's clock is slow.
+	AwaitsRetry bool
 }
 
 // PutObject adds or replaces object, whose retention reference exists and is named by NewRetentionName.
@@ -63,6 +65,8 @@ func (c *Catalog) DeleteObject(ctx context.Context, bucket *Bucket, key string, 
 		commit, err = t.writeKey(bucket, key, nil, write)
 		return err
 	})
+	_, isDateRefusal := errors.AsType[dateRefusal](err)
+	commit.AwaitsRetry = isDateRefusal && write.Order.Invocation.canRetry()
 	return commit, c.recordDateRefusal(ctx, writeTarget{bucket, key, ""}, write.Order, err)
 }
 
