@@ -69,6 +69,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Admission in `gimbal-s3`](design/s3-admission.md)
 - [S3: retention references and single-use grants](design/s3-grants.md)
 - [Proving that an S3 catalog is the current one](design/s3-current-catalog.md)
+- [Why an S3 deletion waits for two writes to the cluster](design/s3-deletion-cost.md)
 - [Cold S3 reads](design/s3-reads.md)
 - [Restoring, pruning and backing up the S3 catalog](design/s3-restore.md)
 - [Retried and late S3 writes](design/s3-retries.md)
