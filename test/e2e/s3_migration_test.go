@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/base/port/porttest"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -89,7 +90,20 @@ func TestS3MigratesACatalogWhileItServes(t *testing.T) {
 		require.NoError(t, oldBucket.setACL("republished", publicACL))
 		require.NoError(t, oldBucket.deleteObject("old deletion"))
 		selfCopy := oldBucket.copyPartOntoOwnKey(t)
-		isPublished, finishPublication := old.proxy.holdNextWrite(t, "/extend")
+		// Every attempt is held, since the old instance repeats one that stalls while the migration waits for its lock.
+		isPublished, isPublicationReleased := make(chan struct{}, 1), make(chan struct{})
+		finishPublication := sync.OnceFunc(func() { close(isPublicationReleased) })
+		defer finishPublication()
+		holdPublication := func(r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, computeID([]byte("stalled"))+"/extend") {
+				wait.SendSignal(isPublished)
+				<-isPublicationReleased
+			}
+		}
+		old.proxy.setHandler(func(r *http.Request, forward func() int) {
+			holdPublication(r)
+			forward()
+		})
 		publication := old.startSigned(t, http.MethodPut, "/bucket/stalled?acl", "X-Amz-Acl", "public-read")
 		<-isPublished
 
@@ -106,6 +120,7 @@ func TestS3MigratesACatalogWhileItServes(t *testing.T) {
 
 		// The migration is stalled, except for the object whose withdrawal needs it.
 		_, resumeMigration := old.proxy.holdWrites(t, func(r *http.Request) bool {
+			holdPublication(r)
 			return strings.Contains(r.URL.Query().Get("reference"), "/0-") && r.Method == http.MethodPost &&
 				!strings.Contains(r.URL.Path, computeID([]byte("withdrawn")))
 		})
