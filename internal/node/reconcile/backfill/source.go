@@ -44,7 +44,7 @@ const (
 	maxSilentShare = 0.5
 	// A source fills its uplink if it delivers minLinkShare of the rate that it reports.
 	minLinkShare = 2.0 / 3
-	// busyTimeoutRatio extends the timeout of a silent source while no further repair can start.
+	// busyTimeoutRatio extends the timeout of a silent source while repairs keep this node busy.
 	busyTimeoutRatio = 10
 )
 

@@ -41,9 +41,14 @@ func (q *pairQueue) measureStalls(elapsed time.Duration) {
 		from.progressSize, from.overtakingSize = from.progressSize+size, from.overtakingSize+totalReceivedSize-size
 		// Until the other sources have delivered as much as is in flight, the reply may be waiting for this node's downlink.
 		mayBeQueued := from.overtakingSize > 0 && from.overtakingSize <= totalInFlightSize && q.stallTime < assignment.BaseTransferTimeout
-		if from.progressSize >= minProgressSize {
+		switch {
+		case from.progressSize >= minProgressSize:
 			q.recordProgress(from)
-		} else if !mayBeQueued {
+		case mayBeQueued:
+		case q.repairCount > 0 && !from.isUnavailable && !q.hasStalled(from.node):
+			// Repairs precede copies on the downlink, so a bypass would starve the other sources in turn.
+			from.stallTime += elapsed / busyTimeoutRatio
+		default:
 			from.stallTime += elapsed
 		}
 	}

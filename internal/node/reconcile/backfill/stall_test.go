@@ -79,3 +79,17 @@ func TestSourceThatWaitsForTheReceiversDownlinkIsNotStalled(t *testing.T) {
 		require.Len(t, queue.repairs, 1, "the other source has delivered more than is in flight")
 	})
 }
+
+func TestSourceThatWaitsBehindRepairsIsNotStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newPairQueue()
+		from, running := startStream(queue, 60_000, stateUntried, stateUntried)
+		queue.takeCall(t.Context(), from, running, time.Now())
+		queue.repairCount = 1
+		advanceTicks(queue, busyTimeoutRatio/2*stallTimeout, nil)
+		require.Empty(t, queue.repairs)
+		queue.repairCount = 0
+		advanceTicks(queue, stallTimeout/2+time.Second, nil)
+		require.NotEmpty(t, queue.repairs, "the repairs have ended")
+	})
+}
