@@ -89,6 +89,14 @@ func (a *Agent) IsAddressSilent() bool { return a.isAddressSilent.Load() }
 // SetProbeReport makes later heartbeats carry report.
 func (a *Agent) SetProbeReport(report reachability.Report) { a.probeReport.Store(&report) }
 
+// ListUnreachableNodes returns those of the latest argument of SetProbeReport. The caller must not modify them.
+func (a *Agent) ListUnreachableNodes() []committee.NodeID {
+	if report := a.probeReport.Load(); report != nil {
+		return report.Unreachable
+	}
+	return nil
+}
+
 // ReportFaultyNode tells the controller that node served provably wrong data. It never blocks.
 // Delivery is best effort: a node that keeps lying is accused again.
 func (a *Agent) ReportFaultyNode(node committee.NodeID, reason string) {

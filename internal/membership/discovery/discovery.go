@@ -178,7 +178,7 @@ func (m *Monitor) runRound(ctx context.Context) (isIncomplete bool) {
 	})
 	// A gateway that has reached nobody since its start has no cache to serve, even if the whole cluster is down.
 	isUnconfirmed := !m.hasReachedShards && !agent.HasControllerContact()
-	m.recordReachability(votes.reachedCount >= threshold,
+	m.recordReachability(votes.reachedCount >= threshold, m.passesProbes(current),
 		isUnconfirmed || votes.rejectedCount >= threshold || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
 	return m.lacksQuorum && !lackedQuorum
 }
@@ -230,9 +230,19 @@ func areShardsUp(view *membership.View) bool {
 	return upCount >= view.Committee.Params.GetDecodeThreshold()
 }
 
-func (m *Monitor) recordReachability(isReached, isReportedUp bool) {
+// passesProbes reports whether the owners of f + 1 shards of checkpointPartition have not failed their latest probe. Probes share the
+// connections of reads, so they also fail on a path that loses only large packets, which the rounds never send.
+func (m *Monitor) passesProbes(current *committee.Committee) bool {
+	shardCount := current.Params.ShardCount
+	for _, node := range m.config.Agent.ListUnreachableNodes() {
+		shardCount -= current.GetOwnedShards(node, checkpointPartition).Count()
+	}
+	return shardCount >= current.Params.GetDecodeThreshold()
+}
+
+func (m *Monitor) recordReachability(isReached, passesProbes, isReportedUp bool) {
 	m.hasReachedShards = m.hasReachedShards || isReached
-	if isReached || !isReportedUp {
+	if isReached && passesProbes || !isReportedUp {
 		m.isolatedAt = time.Time{}
 	} else if m.isolatedAt.IsZero() {
 		m.isolatedAt = time.Now()
