@@ -43,7 +43,7 @@ func (g *Gateway) serveEdgeSync(ctx context.Context, call *rpc.Call) error {
 		if reply.Policy != nil || signedCommittee != nil || ctx.Err() != nil {
 			earliest, latest := g.config.GetTimeBounds()
 			reply.LatestUnixMilli, reply.EarliestUnixMilli = latest.UnixMilli(), earliest.UnixMilli()
-			reply.ControllerUnixMilli = agent.GetPrewarmTime().UnixMilli()
+			reply.ControllerUnixMilli = agent.GetControllerClock()
 			return call.Send(codec.Marshal(reply), signedCommittee)
 		}
 		select {

@@ -78,3 +78,10 @@ func TestPrewarmLastsByTheLeadersClock(t *testing.T) {
 		})
 	}
 }
+
+func TestGatewayPassesOnlyTheLeadersClockToAnEdge(t *testing.T) {
+	runEdgeGroup(t, 1, localRoundTrip, func(t *testing.T, g *edgeGroup) {
+		time.Sleep(2 * maxSyncHoldTime)
+		require.Zero(t, g.edgeAgent.GetControllerClock())
+	})
+}

@@ -24,8 +24,16 @@ func (a *Agent) GetControllerTime() time.Time {
 // GetPrewarmTime returns the time to compare with Prewarm.EndUnixMilli, which the leader's clock has set. Until that clock is
 // known it is the local one, since the start of the epoch would revive ended prewarms.
 func (a *Agent) GetPrewarmTime() time.Time {
-	if a.controllerClock.Load() == nil {
-		return time.Now()
+	if clock := a.GetControllerClock(); clock != 0 {
+		return time.UnixMilli(clock)
 	}
-	return a.GetControllerTime()
+	return time.Now()
+}
+
+// GetControllerClock returns the argument for another process's RecordControllerClock. It is 0 until the leader's clock is known.
+func (a *Agent) GetControllerClock() int64 {
+	if a.controllerClock.Load() == nil {
+		return 0
+	}
+	return a.GetControllerTime().UnixMilli()
 }

@@ -57,7 +57,7 @@ type EdgeSyncReply struct {
 	// LatestUnixMilli and EarliestUnixMilli are the gateway's ExpiryClock.GetTimeBounds.
 	LatestUnixMilli   int64 `cbor:"4,keyasint"`
 	EarliestUnixMilli int64 `cbor:"5,keyasint"`
-	// ControllerUnixMilli is the gateway's membership.Agent.GetPrewarmTime.
+	// ControllerUnixMilli is the gateway's membership.Agent.GetControllerClock.
 	ControllerUnixMilli int64 `cbor:"7,keyasint,omitempty"`
 }
 
