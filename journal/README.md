@@ -143,6 +143,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of the rules for losses and restores](reviews/loss-history.md)
 - [Two suspected faults of a node](reviews/node-leads.md)
 - [The one-writer store and `gimbal import` (model-tested)](reviews/one-writer-store.md)
+- [Test of the operator's tools, and of five late fixes (model-tested)](reviews/operator-tools.md)
 - [Test of the client's read limit, delayed refusals, the policy's age and commits during planning](reviews/overload-and-policy-age.md)
 - [Test of the pacing by idle cores (model-tested)](reviews/pacing.md)
 - [Checking references, health and upgrades](reviews/reference-check.md)
