@@ -9,10 +9,19 @@ import (
 )
 
 func TestPausedReadsOfOneAddressRefuseNoOtherAddress(t *testing.T) {
+	requireServiceBesidePausedReads(t, 1)
+}
+
+// Bug 8245.
+func TestPausedReadsOfSeveralAddressesRefuseNoOtherAddress(t *testing.T) {
+	requireServiceBesidePausedReads(t, 10)
+}
+
+func requireServiceBesidePausedReads(t *testing.T, addressCount int) {
 	runInBubble(t, Config{MemoryBytes: MinMemoryBytes, CacheBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		popular := h.addBlob(testStripeSize)
 		h.requireRead(popular)
-		_, stop := startPausedViewers(h, slices.Repeat([]string{popular.path}, 4000))
+		_, stop := startPausedViewersAt(h, slices.Repeat([]string{popular.path}, 4000), addressCount)
 		defer stop()
 		other := &testClient{expected: popular.content, address: "198.51.100.1:1"}
 		other.readBlob(t.Context(), h, popular.path)

@@ -22,7 +22,7 @@ func startPausedViewersAt(h *harness, paths []string, addressCount int) (clients
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var waitGroup sync.WaitGroup
 	for index, path := range paths {
-		client := &testClient{writeDelay: time.Hour, address: fmt.Sprintf("192.0.2.%d:1", 1+index%addressCount)}
+		client := &testClient{writeDelay: time.Hour, address: fmt.Sprintf("[2001:db8:%x::1]:1", index%addressCount)}
 		clients = append(clients, client)
 		waitGroup.Go(func() { client.readBlob(ctx, h, path) })
 		time.Sleep(time.Millisecond)
@@ -59,7 +59,7 @@ func TestCacheHitsAreRefusedBeforeAStreamRunsOutOfMemory(t *testing.T) {
 		stream := &testClient{expected: streamed.content, writeDelay: 200 * time.Millisecond}
 		var waitGroup sync.WaitGroup
 		waitGroup.Go(func() { stream.readBlob(t.Context(), h, streamed.path) })
-		viewers, stop := startPausedViewersAt(h, slices.Repeat([]string{popular.path}, 3500), 250)
+		viewers, stop := startPausedViewersAt(h, slices.Repeat([]string{popular.path}, 3500), 3500)
 		waitGroup.Wait()
 		stop()
 		require.True(t, stream.isComplete())

@@ -54,3 +54,5 @@ Two causes have since been removed, as bugs [7820](bug-7820-backlog-outlasts-a-s
 also with [four further policies](../design/overload.md#a-starved-gateways-hidden-queue).
 
 At `5e95acd6`, with those fixes and that of [7840](bug-7840-gateway-never-starts-to-read-copies.md), one to nine gateways collapsed in each run of the full fleet ([the fifth table](../benchmarks/fleet-breakdown.md#the-fifth-table)).
+
+[Bug 8243](bug-8243-starved-gateway-closes-its-window.md) lets a gateway recover from a pause with less CPU time. Near its capacity it still does not, and [a model](../design/overload.md#what-remains) shows why. `fleet` has not run with that fix.

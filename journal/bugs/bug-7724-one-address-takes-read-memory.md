@@ -7,4 +7,4 @@
   The counts are in a fixed table by a seeded hash, so a cached read takes no lock.
 - **Test.** `TestPausedReadsOfOneAddressRefuseNoOtherAddress`. The viewers of `TestCacheHitsAreRefusedBeforeAStreamRunsOutOfMemory` now have 250 addresses, since one can no longer fill the memory; its assertions are unchanged.
 - **Cost.** One address, such as a proxy that is not in `--trusted-proxy`, gets three quarters of the former responses. One client in 32,768 shares its count with a given other one.
-  Each further address gets three quarters of the rest, so a few together can still fill the memory up to the threshold of streams.
+  A few addresses together could still fill the memory, so [bug 8245](bug-8245-few-addresses-take-read-memory.md) changed the rule.

@@ -6,5 +6,5 @@
 - **Fix.** While the pacer delays writes, the calls of an upload of one stripe go first. The slowest of 14 such uploads took 0.9 s, against 9.2 s before (one run each).
 - **Not chosen.** Removing the pacer, without which [uploads raise the p99 of reads](../design/uploads-beside-reads.md#full-size) from 86 to 314 ms. A priority at all times, with which small uploads could starve a large one on slow links.
 - **Test.** `TestSmallUploadOvertakesThePacedGroupsOfALargeOne`.
-- **Cost.** Small uploads that alone exceed the paced rate leave nothing to larger ones.
+- **Cost.** Small uploads that alone exceed the paced rate left nothing to larger ones, until [bug 8247](bug-8247-small-uploads-starve-larger.md).
 - **Limit.** Uploads above one stripe keep their order. Several large uploads can also hold the encoding memory, for which a small one waits in turn.

@@ -163,3 +163,50 @@ The steal time varied from 1 to 13%. The last row breaks the promise of a status
 - **No window at all,** under a lasting throttle: 110,000 of 123,000 requests were hedged, and 80% of the reads failed.
 
 So the obstacle above stands. An attempt on a new connection costs about 90 µs here, and a read 400 µs.
+
+## Replies before requests
+
+[Bug 8243](../bugs/bug-8243-starved-gateway-closes-its-window.md). The runs have one gateway with a cache of 60 MB, 16 uncapped nodes and 800 reads/s of 200 KB, half of them misses, for 15 s (a few earlier ones for 14 or 21 s).
+The gateway has a core of its own, and signals let it run for a *share* of every 100 ms. Its capacity is about 800 reads/s at a share of 0.22. Steal time was under 3%, and mostly under 1%. Each figure is one run.
+
+The earlier trials used one shortage each. Varying the share showed that a gateway stayed collapsed with 0.6, when it was far from short of CPU time for the reads themselves: it completed 100 fetches a second, and sent 116,000 refusals.
+
+| Share of CPU time in a collapse, by `perf` | Before, share 0.15 | After, share 0.45 |
+|---|---|---|
+| Sending content | 10% | 27% |
+| Fetches, with their share of the admission and the nodes' connections | about 18% | about 28% |
+| Sending refusals | 11% | 1% |
+| Accepting, preparing and closing connections | about 17% | about 12% |
+| Reading, parsing and dating requests, and dropping the abandoned | 18% | 10% |
+| Allocation, which the rows above include | 8% | 6%, and 1% for the collector's workers |
+
+Failed reads in %, with the three retry layers unless the column says otherwise. The trials are in the commit "Try five changes to the order of work in a starved gateway".
+
+| Variant | 0.6, pause of 3 s | 0.25 | 0.12, no retries; attempts without an answer |
+|---|---|---|---|
+| Before | 48, 53, 46, 41 | 43, 51 | 47; 0 |
+| A: a late request first runs the nodes' readers | 11 | | 68; **68** |
+| B: the accepting goroutine yields after each connection | 16 | | |
+| A and B | 17 | | |
+| A, B and a window of at least 200 fetches | 10 | | |
+| A, and a miss that has waited 500 ms is refused | 24 | 34 | 45; 0 |
+| The same, but only from 2 s after the first late request | 8.3, 13 | 41 | 45; 5.9 |
+| That, with a yield after 16 connections | 18 | 27 | 58; **56** |
+| **A, and a late miss is refused except for 2 s after a pause** | 13, 9.1, 3.7 | 38 | 45; 0.9 |
+
+With the chosen variant, the last 5 s of the first column failed at most 0.1%, against 44 to 53%. The peak memory was about 300 MiB against 506 to 539. With a share of 0.8, 0.3% failed against 1.9%.
+With 0.45 it failed 49%, and did not recover. With 0.12 and one layer of three attempts, 50% failed against 55%, and 63% of the attempts had no answer with either build.
+
+- **A alone** removes the only way in which a gateway shed load for its cores. Its queue then grows until the clients time out.
+- **B** keeps the memory at 170 to 230 MiB and helps in a storm, but hides the queue in the listener, where nothing refuses it within a second.
+- **Refusing late cache hits too** failed 78% of the reads of an overload of hits, against 54%, although all got an answer. At a share of 0.06, a refusal costs nearly as much as a hit.
+- **Counting any request that has waited** when a pause is told from a queue changed nothing: 7.9, 42 and 45; 0.8.
+
+### What remains
+
+Let a gateway serve a random share `1 - q` of the attempts, and let the others time out for free. The three layers then send `1 + 3q + 6q² + 7q³ + 6q⁴ + 3q⁵ + q⁶` attempts per read, of which only three have a caller that still waits.
+The served attempts peak at 3.2 per read, for `q` near 0.7. So **a storm ends only if the gateway can serve 3.2 times the reads,** in whatever order, unless it can tell first attempts from retries.
+With 2 per read the model gives 27% of successful reads; a run with about that rate had 31%. Duplicates are mostly hits, which is why 2.7 times the CPU time suffices and 2 times does not.
+Refusals instead of timeouts cause no duplicates, but 27 of them cost more than a read. Cheaper connections would move the threshold by at most a tenth.
+
+HTTP/2 requests have no age, and are unchanged. Nothing was tried for the client ([bug 6320](../bugs/bug-6320-client-short-of-cores-stays-overloaded.md)).

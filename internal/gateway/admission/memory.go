@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	// A client must leave free one part in clientReserveDivisor of what its responses hold. So one address stops at
-	// 73% of the limit, where the others can still start streams.
+	// A client must leave free one part in clientReserveDivisor of what its responses hold, so the heaviest is refused first.
 	clientReserveDivisor = 3
+	// A client whose responses hold over one part in heavyClientDivisor of the limit gets no more once all responses hold
+	// maxHeavyPercent of it. So a few such clients together leave room for the streams of others.
+	heavyClientDivisor, maxHeavyPercent = 256, 70
 	// clientBucketCount is the inverse of the probability that a client shares its count with a given other one.
 	clientBucketCount = 1 << 15
 )
@@ -37,17 +39,21 @@ const (
 type Memory struct {
 	Limit     int64
 	UsedBytes atomic.Int64
-	// responseBytes has the charges of ChargeResponse, by a hash of the client's address.
-	responseBytes [clientBucketCount]atomic.Int64
+	// responseBytes has the charges of ChargeResponse, by a hash of the client's address, and totalResponseBytes their sum.
+	totalResponseBytes atomic.Int64
+	responseBytes      [clientBucketCount]atomic.Int64
 }
 
 // ChargeResponse takes size bytes for a response to client, unless use or the client's share has no room. If it returns
 // true, the caller must call ReleaseResponse.
 func (m *Memory) ChargeResponse(client netip.Addr, use Use, size int64) bool {
 	clientBytes := m.getClientBytes(client)
-	if !m.HasRoom(use, clientBytes.Load()/clientReserveDivisor) {
+	heldBytes := clientBytes.Load()
+	if !m.HasRoom(use, heldBytes/clientReserveDivisor) ||
+		heldBytes > m.Limit/heavyClientDivisor && m.totalResponseBytes.Load() > m.Limit/100*maxHeavyPercent {
 		return false
 	}
+	m.totalResponseBytes.Add(size)
 	clientBytes.Add(size)
 	m.UsedBytes.Add(size)
 	return true
@@ -56,6 +62,7 @@ func (m *Memory) ChargeResponse(client netip.Addr, use Use, size int64) bool {
 // ReleaseResponse returns the bytes of ChargeResponse.
 func (m *Memory) ReleaseResponse(client netip.Addr, size int64) {
 	m.getClientBytes(client).Add(-size)
+	m.totalResponseBytes.Add(-size)
 	m.UsedBytes.Add(-size)
 }
 

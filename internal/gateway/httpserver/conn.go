@@ -36,6 +36,8 @@ type Conn struct {
 	// idleTime is when the last request ended or else the connection began, as a time of set.
 	idleTime  atomic.Int64
 	hasServed atomic.Bool
+	// mayHaveUnreadBody holds during an HTTP/1 request with a body, and after it unless the connection is reused.
+	mayHaveUnreadBody atomic.Bool
 	// requestAge is that of the request that serveReads is answering.
 	requestAge time.Duration
 	// endComputing, unless nil, returns the handshake's slot. It is called before the handshake waits for the network.

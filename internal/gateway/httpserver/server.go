@@ -106,6 +106,7 @@ func (s *Server) newProtocolServer() protocolServer {
 		case http.StateActive:
 			c.beginRequest()
 		case http.StateIdle:
+			c.mayHaveUnreadBody.Store(false)
 			c.endRequest()
 		}
 	}
@@ -208,6 +209,9 @@ func (s *Server) handleRequest(w http.ResponseWriter, r *http.Request) {
 			r.Body = countedBody{r.Body, c.limitedInput, r.Context()}
 		}
 	}
+	if r.ProtoMajor == 1 && r.ContentLength != 0 {
+		c.mayHaveUnreadBody.Store(true)
+	}
 	if c.isRefused {
 		handler = s.config.RefusalHandler
 		w.Header().Set("Connection", "close")
@@ -297,8 +301,16 @@ func (c *resumedConn) Read(data []byte) (int, error) {
 // unread input is a reset, which hides the response from a client that sends its whole body before it reads.
 func (c *resumedConn) CloseWrite() error {
 	err := c.NetConn().(interface{ CloseWrite() error }).CloseWrite()
-	if socket := findConn(c); err == nil && !socket.isRefused {
+	if socket := findConn(c); socket.mayHaveUnreadBody.Swap(false) && err == nil && !socket.isRefused {
 		socket.discardInput()
 	}
 	return err
+}
+
+// Close includes CloseWrite, which net/http omits after a request with "Connection: close" or "Expect".
+func (c *resumedConn) Close() error {
+	if findConn(c).mayHaveUnreadBody.Load() {
+		_ = c.CloseWrite() // The connection ends in any case.
+	}
+	return c.Conn.Close()
 }

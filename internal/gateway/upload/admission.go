@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/gimbal/internal/base/fairbudget"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/transport/bandwidth"
 )
 
 // journal/design/uploads-beside-reads.md has the measurements behind these values.
@@ -21,8 +22,9 @@ const (
 	sendRateTimeConstant = 3 * time.Second
 	// maxEstimatedSize limits that estimate to the first bytes of an upload, or two huge ones would exclude each other.
 	maxEstimatedSize = 64 << 20
-	// smallUploadPriority precedes the default of 0.
-	smallUploadPriority = -1
+	// smallUploadPriority precedes the default of 0. It is given to at most overtakingShare of the paced rate, which
+	// leaves room for the pacer to charge small writes twice their size.
+	smallUploadPriority, overtakingShare = -1, 0.25
 )
 
 // admitWrite takes one of slots for owner, or returns ErrOverloaded after admissionTimeout.
@@ -52,6 +54,8 @@ type sendQueue struct {
 	sizes list.List // of int64, the content bytes of each upload
 	// sentSize is the content bytes of the groups that were started, with the time constant sendRateTimeConstant.
 	sentSize ewma.DecayingValue
+	// overtakingCost is the paced bytes of the uploads that got smallUploadPriority, with the same time constant.
+	overtakingCost ewma.DecayingValue
 }
 
 // addUpload counts an upload of size bytes until remove is called.
@@ -101,11 +105,27 @@ func (w *write) isAbandonedInOverload() bool {
 	return w.hasCallerClosed != nil && w.uploader.config.Client.Endpoint.GetUploadPacer().HasStandingQueue() && w.hasCallerClosed()
 }
 
-// getStorePriority lets content of one stripe overtake the queued groups of larger uploads while the pacer delays them,
-// which takes seconds for each. At other times the calls keep their order, so small uploads cannot starve a large one.
-func (w *write) getStorePriority() int64 {
-	if w.content.Layout.GetStripeCount() <= 1 && w.uploader.config.Client.Endpoint.GetUploadPacer().GetLimit() > 0 {
+// chooseStorePriority lets content of one stripe overtake the queued groups of larger uploads while the pacer delays them,
+// which takes seconds for each. Beyond their share of its rate, small uploads keep their order, so they starve no other.
+func (u *Uploader) chooseStorePriority(layout blob.Layout, nodeCount int) int64 {
+	if layout.GetStripeCount() > 1 {
+		return 0
+	}
+	pacedBytesPerSecond := u.config.Client.Endpoint.GetUploadPacer().GetLimit()
+	if u.sendQueue.tryOvertake(layout.ShardCount*layout.GetPairGroupSize(0)+nodeCount*bandwidth.CallCost, pacedBytesPerSecond) {
 		return smallUploadPriority
 	}
 	return 0
+}
+
+// tryOvertake charges cost bytes to overtakingCost, if that stays within overtakingShare of bytesPerSecond.
+func (q *sendQueue) tryOvertake(cost int, bytesPerSecond float64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	if q.overtakingCost.GetValue(now, sendRateTimeConstant)+float64(cost) > overtakingShare*bytesPerSecond*sendRateTimeConstant.Seconds() {
+		return false
+	}
+	q.overtakingCost.AddTerm(now, sendRateTimeConstant, float64(cost))
+	return true
 }

@@ -3,6 +3,7 @@ package upload
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -14,8 +15,8 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// startPacing simulates reads on cores without idle time, and other uploads that exceed any rate, until stop.
-func (h *harness) startPacing() (stop func()) {
+// startPacing simulates reads on cores without idle time, and 100 other writes of otherWriteSize a second, until stop.
+func (h *harness) startPacing(otherWriteSize int) (stop func()) {
 	pacer := h.uploader.config.Client.Endpoint.GetUploadPacer()
 	pacer.ReadIdleTime = func() time.Duration { return time.Hour }
 	ctx, cancel := context.WithCancel(h.t.Context())
@@ -25,7 +26,7 @@ func (h *harness) startPacing() (stop func()) {
 			for range 10 {
 				pacer.MarkRead()
 			}
-			tasks.Go(func() { pacer.WaitForWrite(ctx, 64<<20) })
+			tasks.Go(func() { pacer.WaitForWrite(ctx, otherWriteSize) })
 		}
 	})
 	return func() {
@@ -44,7 +45,7 @@ func TestUploadOfAClosedCallerEndsOnlyInAStandingQueue(t *testing.T) {
 			return err
 		}
 		require.NoError(t, putContent(0, true), "without a queue")
-		defer h.startPacing()()
+		defer h.startPacing(64 << 20)()
 		time.Sleep(7 * time.Second)
 		storedBytes := h.getStoredBytes()
 		require.ErrorIs(t, putContent(1, true), ErrOverloaded)
@@ -56,7 +57,7 @@ func TestUploadOfAClosedCallerEndsOnlyInAStandingQueue(t *testing.T) {
 // Bug 8241.
 func TestSmallUploadOvertakesThePacedGroupsOfALargeOne(t *testing.T) {
 	runInBubble(t, func(t *testing.T, h *harness) {
-		defer h.startPacing()()
+		defer h.startPacing(64 << 20)()
 		time.Sleep(time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		var tasks sync.WaitGroup
@@ -78,5 +79,28 @@ func TestSmallUploadOvertakesThePacedGroupsOfALargeOne(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		require.LessOrEqual(t, storeCount, testParams.ShardCount, "the calls that reached a node until the certificate")
+	})
+}
+
+// Bug 8247.
+func TestSmallUploadsDoNotStarveAPacedLargerOne(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The pacer's rates are per thread.
+	runInBubble(t, func(t *testing.T, h *harness) {
+		defer h.startPacing(0)()
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer cancel()
+		for clientIndex := range 8 {
+			tasks.Go(func() {
+				for offset := clientIndex << 10; ctx.Err() == nil; offset++ {
+					_, _ = h.uploader.Put(ctx, PutRequest{Body: bytes.NewReader(getRandomBytes()[offset:][:testParams.StripeSize])})
+					wait.Sleep(ctx, time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		h.requireCertified(h.uploader.Put(ctx, PutRequest{Body: bytes.NewReader(getRandomBytes()[:2*testParams.StripeSize])}))
 	})
 }

@@ -26,6 +26,8 @@ const maxStoreHeaderSize = 16 << 10
 type transferStep struct {
 	*write
 	isEncoding bool
+	// storePriority is chosen at each encoding.
+	storePriority int64
 	// groupStartTimes has, for each group that has been encoded, when the backlog admitted it.
 	groupStartTimes     []time.Time
 	maxQuorumGroupCount int
@@ -224,6 +226,7 @@ func (s *transferStep) startEncoding() {
 				return
 			}
 			s.uploader.metrics.encodedGroups.Inc()
+			s.storePriority = s.uploader.chooseStorePriority(s.content.Layout, len(s.owners))
 			if isFirstEncoding {
 				s.groupStartTimes = append(s.groupStartTimes, startTime)
 				s.uploader.sendQueue.addSentGroup(s.content.Layout.GetGroupLength(group))
@@ -270,7 +273,7 @@ func (s *transferStep) startStore(o *owner, pairGroups [][]byte) {
 // startStoreCall sends a group of o's transfer that is in inFlight. payload ends with its buffers.
 func (s *transferStep) startStoreCall(o *owner, header wire.StoreRequest, payload [][]byte) {
 	t, member, call := o.transfer, o.member, o.transfer.inFlight[header.Group]
-	call.priority = s.getStorePriority()
+	call.priority = s.storePriority
 	s.startTask(func() func() {
 		reply, err := s.callStore(t, member, header, payload, call)
 		return func() {
