@@ -1,7 +1,6 @@
 package e2e_test
 
 import (
-	"database/sql"
 	"net/http"
 	"net/url"
 	"syscall"
@@ -25,11 +24,7 @@ func (s postgresSetup) promoteReplica(t *testing.T) string {
 	})
 	_, err = s.database.Exec("SELECT pg_logical_emit_message(TRUE, 'test', '')") // The replica confirms all earlier commits with it.
 	require.NoError(t, err)
-	replica, err := sql.Open("pgx", location.String())
-	require.NoError(t, err)
-	defer replica.Close()
-	_, err = replica.Exec("SELECT pg_promote()")
-	require.NoError(t, err)
+	catalogtest.PromoteReplica(t, location.String())
 	return location.String()
 }
 

@@ -30,10 +30,12 @@ func TestS3DeleteObjectsSucceedsWithASlowClock(t *testing.T) {
 	t.Parallel()
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	b, _ := s.createBucketWithObject(t, "bucket")
-	output, err := b.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
-		Bucket: b.name, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}, {Key: new("absent")}}},
-	}, func(options *s3.Options) {
+	slowClient := s3.New(b.Options(), func(options *s3.Options) {
 		options.HTTPSignerV4, options.Retryer = slowClockSigner{options.HTTPSignerV4}, retry.AddWithMaxAttempts(retry.NewStandard(), 10)
+		options.AuthSchemes, options.RetryMaxAttempts = nil, 0 // Both would keep the settings of b.
+	})
+	output, err := slowClient.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+		Bucket: b.name, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}, {Key: new("absent")}}},
 	})
 	require.NoError(t, err)
 	require.Empty(t, output.Errors)

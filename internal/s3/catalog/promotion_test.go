@@ -4,7 +4,6 @@ import (
 	"net/url"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
@@ -18,9 +17,7 @@ func TestPoolDropsItsConnectionsToAFormerPrimary(t *testing.T) {
 	require.NoError(t, err)
 	primaryAddress := location.Host
 	location.Host = catalogtest.StartReplica(t, f.reader, f.location, "synchronous_standby_names=")
-	replica, err := pgx.Connect(t.Context(), location.String())
-	require.NoError(t, err)
-	defer replica.Close(t.Context())
+	replicaLocation := location.String()
 	// The replica is the first host, so new connections select it once it is promoted.
 	location.Host += "," + primaryAddress
 	c, err := Open(t.Context(), location.String()+"&target_session_attrs=read-write")
@@ -28,8 +25,7 @@ func TestPoolDropsItsConnectionsToAFormerPrimary(t *testing.T) {
 	defer c.Close()
 	primaryConnection, err := c.reader.Conn(t.Context())
 	require.NoError(t, err)
-	_, err = replica.Exec(t.Context(), "SELECT pg_promote()")
-	require.NoError(t, err)
+	catalogtest.PromoteReplica(t, replicaLocation)
 	promotedConnection, err := c.reader.Conn(t.Context())
 	require.NoError(t, err)
 	defer promotedConnection.Close()

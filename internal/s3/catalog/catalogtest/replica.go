@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +67,17 @@ func StartReplica(t *testing.T, database *sql.DB, location, setting string) stri
 		port, files.configPath, replicaDirectory, setting))
 	t.Cleanup(func() { files.RunProgram(t, "pg_ctl", "stop", "-m", "immediate") })
 	return address
+}
+
+// PromoteReplica returns once the replica at location is a primary. A statement that waited for that could conflict with the replay.
+func PromoteReplica(t *testing.T, location string) {
+	replica, err := sql.Open("pgx", location)
+	require.NoError(t, err)
+	defer replica.Close()
+	_, err = replica.Exec("SELECT pg_promote(wait => FALSE)")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		var isReplica bool
+		return replica.QueryRow("SELECT pg_is_in_recovery()").Scan(&isReplica) == nil && !isReplica
+	}, 3*time.Minute, 50*time.Millisecond)
 }
