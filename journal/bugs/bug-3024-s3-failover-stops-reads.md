@@ -12,3 +12,6 @@
 - **Open:** So does one that is promoted after a restart and before new WAL has arrived, since `pg_last_wal_receive_lsn()` stays at the start of its segment (the model
   tester `barrier`, with `barrier-s3-failover-after-replica-restart-stops-reads`). `TestReadSucceedsOnAReplicaThatIsPromotedSoonAfterItsRestart` is expected to fail.
   No fix was built: accepting a lower position would also accept a former primary's unreplicated commits.
+- **Failed attempt:** The check accepted a receive position within one segment of the replay position. That test then passed, but so did a read of an unreplicated commit: a former primary that
+  is started as a standby reports such a position too, although its `primary_conninfo` reaches no server. `TestReadWaitsOnAFormerPrimaryThatWasStartedAsAStandby` now guards that.
+- **Not built:** A server's address does not identify it across a restart, and an unlogged table is emptied by a crash. A periodic write would shorten the time at risk, but not remove it.

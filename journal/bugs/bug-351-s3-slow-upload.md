@@ -32,3 +32,6 @@
   after 261 s and committed nothing; the second got 200 after 283 s. No request states its timeout, so a refusal in time for the first would fail the
   second, which works today. Behind nginx it would have to come within 60 s. There a client with a longer timeout already gets nginx's 504, and
   nothing is committed.
+- **Failed attempt:** A mock server sent `HTTP/1.1 200 OK` early, padded the reason phrase or a header without limit, and reported a failure by a reset before the end of the header. urllib, urllib3 2.7,
+  curl 7.88 and Node.js 20 all handled the success and the reset. But HAProxy 2.6 in TCP mode passes a reset on as a FIN, and Python's `http.client` then returns the 200: urllib with both forms, even
+  after `Content-Length: 1`, and urllib3 with the padded phrase. Programs on that library with a `User-Agent` of their own cannot be recognised, so they would take a failed upload for a saved one.
