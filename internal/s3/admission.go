@@ -37,7 +37,8 @@ var slowDownFormat = string(errSlowDown.XMLBody("%s", "%s"))
 // budgets bound the requests of an instance. A request takes them in the order of the fields, so waiters form no cycle.
 type budgets struct {
 	// requests counts those that keep their connection from being evicted.
-	requests fairbudget.Budget[netip.Addr]
+	requests    fairbudget.Budget[netip.Addr]
+	writeWindow writeWindow
 	// readCores and writeCores bound the run queue, and are exceeded while that is short. So requests that wait for a gateway or
 	// their client delay no others. A large upload, like a download's body, only shares the cores.
 	readCores, writeCores fairbudget.Budget[netip.Addr]
@@ -57,7 +58,8 @@ func newBudgets(limits memoryLimits) *budgets {
 	coreCapacity := int64(requestsPerCore * runtime.GOMAXPROCS(0))
 	for budget, capacity := range map[*fairbudget.Budget[netip.Addr]]int64{
 		&b.requests: limits.connectionCount, &b.readCores: coreCapacity, &b.writeCores: coreCapacity,
-		&b.reads: limits.handlerCount, &b.writes: limits.handlerCount, &b.documents: limits.documentSize,
+		&b.writeWindow.shares: windowCapacity,
+		&b.reads:              limits.handlerCount, &b.writes: limits.handlerCount, &b.documents: limits.documentSize,
 		&b.responses.small: limits.responseSize, &b.responses.large: limits.responseSize - limits.responseSize/8,
 	} {
 		budget.Capacity, budget.ShareRatio = capacity, shareRatio
@@ -80,10 +82,12 @@ func waitForIdleCore() (requestCount int) {
 
 // admissionState is what a request holds of the budgets.
 type admissionState struct {
-	budgets           *budgets
-	clientKey         netip.Addr
-	admissionDeadline time.Time
-	hasRequestShare   bool
+	budgets                     *budgets
+	clientKey                   netip.Addr
+	admissionDeadline           time.Time
+	hasRequestShare, isAdmitted bool
+	// storeTime is when an upload began to send its complete body to the cluster.
+	storeTime time.Time
 	// isSuspended is set by suspendForm.
 	isSuspended bool
 	// handlerReleases return what the request holds until its handler ends.
@@ -136,13 +140,17 @@ func (r *request) admitRequest() (err error) {
 	if r.isWrite() {
 		cores, handlers = &b.writeCores, &b.writes
 	}
-	if !r.isWrite() || r.Request().Header.ContentLength() <= maxMemoryBodySize {
+	isSmall := !r.isWrite() || r.Request().Header.ContentLength() <= maxMemoryBodySize
+	if isSmall && r.isWrite() {
+		err = r.enterWriteWindow()
+	}
+	if isSmall && err == nil {
 		err = acquireShare(r, cores, r.clientKey, 1)
 	}
 	if err == nil {
 		err = acquireShare(r, handlers, r.clientKey, r.getHandlerWeight())
 	}
-	if err == nil && !r.isWrite() && r.client.hasLeft() {
+	if r.isAdmitted = err == nil; r.isAdmitted && !r.isWrite() && r.client.hasLeft() {
 		return errClientGone
 	}
 	return err

@@ -186,7 +186,8 @@ func (s *spool) storeBody(
 	if r.client.hasLeft() {
 		return digest, id, errClientGone
 	}
-	defer r.startKeepAlive(s.ctx, time.Now())()
+	r.storeTime = time.Now()
+	defer r.startKeepAlive(s.ctx, r.storeTime)()
 	cluster := s.gateways.getCallerClient(ctx)
 	var received *io.SectionReader
 	if file != nil {

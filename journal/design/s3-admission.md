@@ -22,7 +22,12 @@ The load is that of `stress-s3-overload-outlasts-burst`: one core, 400 reads/s o
 The first probe was always runnable, so probably only the runtime's monitor thread polled the network, every 10 ms. The two changes of the last row were not measured apart; the XML encoder had 7% of the profile.
 
 A refusal takes about 80 µs, a third of it in system calls and the rest spread over fasthttp, versitygw's request IDs and the garbage collector. So a core can refuse about 8,000 clients every 0.7 s.
-With 5,000 that retry at once, a refusal takes 0.85 s at the median and up to 1.3 s at p99. With 16,000, the third row did not recover. This is the limit of bug 509.
+With 5,000 that retry at once, a refusal takes 0.85 s at the median and up to 1.3 s at p99. With 16,000, the third row did not recover, and the fourth was not tried. This is the limit of bug 509.
+
+## Small writes
+
+They have their own 64 per core, but their queue is usually at the cluster or the catalog (bug 8220). A permanent window would refuse a tool with many parallel uploads on a slow cluster.
+So the window applies only for 30 s after uploads have timed out. Extending it while it refuses writes would keep refusing such a tool.
 
 ## A client that has left
 

@@ -284,3 +284,33 @@ func TestS3AnswersAClientThatHasClosedOnlyItsSendingSide(t *testing.T) {
 		require.Equal(t, http.StatusOK, readRawResponse(t, connection).StatusCode) //nolint:bodyclose // It is closed.
 	}
 }
+
+// Each round holds its uploads at the gateway until their clients have timed out.
+func TestS3RefusesUploadsAfterMostHaveTimedOut(t *testing.T) {
+	t.Parallel()
+	const uploadCount, maxRoundCount = 48, 10
+	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
+	createS3Bucket(t, s.server.url, s.alice, "bucket", "")
+	countLines := func(text string) int { return strings.Count(s.server.process.getOutput(), text) }
+	for round := 0; countLines("code=SlowDown") == 0; round++ {
+		require.Less(t, round, maxRoundCount, "no upload was refused")
+		released := make(chan struct{})
+		s.proxy.setHandler(func(_ *http.Request, forward func() int) {
+			<-released
+			forward()
+		})
+		var connections []*net.TCPConn
+		for index := range uploadCount {
+			request := s.signRequest(t, http.MethodPut, fmt.Sprintf("/bucket/%d-%d", round, index), "content")
+			connections = append(connections, s.server.sendBytes(t, encodeRequest(t, request)))
+		}
+		time.Sleep(2 * time.Second)
+		for _, connection := range connections {
+			closeSocket(t, connection)
+		}
+		close(released)
+		waitUntil(t, func(collect *assert.CollectT) {
+			assert.True(collect, countLines("code=SlowDown") > 0 || countLines("operation=s3_PutObject ") >= (round+1)*uploadCount)
+		})
+	}
+}
