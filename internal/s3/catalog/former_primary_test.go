@@ -18,13 +18,14 @@ import (
 func TestReadWaitsOnAFormerPrimaryThatWasStartedAsAStandby(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, catalogtest.StartPostgres(t, "fsync=on"))
-	files := f.getServerFiles(t)
+	files := catalogtest.GetServerFiles(t, f.reader)
 	f.disconnectStandby(t)
 	_, err := f.writer.Exec("BEGIN; SET LOCAL synchronous_commit = local; UPDATE buckets SET is_public = NOT is_public; COMMIT")
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(files.dataDirectory, "standby.signal"), nil, 0o644))
-	files.runProgram(t, "pg_ctl", "restart", "-m", "fast", "-l", files.dataDirectory+"/log", "-o", fmt.Sprintf(
-		"-c ssl=off -c config_file='%s' -c primary_conninfo=postgres://%s", files.configPath, porttest.ReserveAddress(t, "127.0.0.1")))
+	_, err = f.writer.Exec(fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = 'postgres://%s'", porttest.ReserveAddress(t, "127.0.0.1")))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(files.DataDirectory, "standby.signal"), nil, 0o644))
+	files.RestartServer(t)
 	server, err := sql.Open("pgx", f.location)
 	require.NoError(t, err)
 	defer server.Close()
