@@ -35,3 +35,24 @@ A FIN may be a half-close, so the first one is followed by the probe of package 
 
 Cancelling an upload's store was built and removed. Its outcome is then unknown, so its retention reference, which has no expiry, stayed until `prune`; a finished store has it deleted at once.
 An upload checks its client before the store instead.
+
+## Ordinary use and memory
+
+rclone from one address, with `gimbal-s3` on one core and `GOMEMLIMIT=682MiB`, before bug 8220's fix. The versions ran alternately on a shared machine, and neither refused a request.
+
+| Seconds, three runs | Before | After |
+|---|---|---|
+| Upload 1,000 files of 20 KB, 128 at once | 2.8, 3.3, 3.2 | 3.0, 3.7, 2.7 |
+| Download them | 0.95, 0.77, 0.86 | 0.57, 0.86, 0.63 |
+| Upload 12 files of 24 MiB, in 60 parallel parts | 4.2, 4.7, 4.2 | 4.5, 4.4, 4.6 |
+| Download them | 1.03, 1.00, 0.76 | 1.02, 0.90, 0.88 |
+
+An earlier series on a much busier machine varied up to threefold between runs of one version, also without a refusal.
+
+With four cores, that `GOMEMLIMIT` and an `RLIMIT_DATA` of 1 GiB, the process survived each of these loads:
+
+| Load | Peak RSS | Result |
+|---|---|---|
+| 200 concurrent part lists with 99,000 elements, flat or nested, or with 640,000 attributes | 296 MiB | `MalformedXML` or `SlowDown` within 1.5 s, including the upload |
+| 7,000 unfinished anonymous forms | 679 MiB | 149 of 149 reads and an upload succeed |
+| 9,000 clients that retry reads at once | 603 MiB | It recovers within 10 s. Beyond its 5,456 connections, 7,915 attempts were closed without a response. |
