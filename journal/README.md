@@ -159,6 +159,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
 - [Test of S3's retries, clocks and retained content (model-tested)](reviews/s3-retries.md)
 - [S3's write paths and HTTP layer (model-tested)](reviews/s3-writes.md)
+- [Test of the read memory's shares, hung spools and early refusals (model-tested)](reviews/gateway-shares-and-refusals.md)
 - [Signed tokens, takedown per owner and accounting (model-tested)](reviews/signed-tokens.md)
 - [Review of sites](reviews/sites.md)
 - [Test of stalled sources, full disks and long leases](reviews/stalled-sources-and-long-leases.md)
