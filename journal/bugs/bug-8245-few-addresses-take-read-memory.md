@@ -8,3 +8,4 @@
 - **Test.** `TestPausedReadsOfSeveralAddressesRefuseNoOtherAddress`. Each viewer of `TestCacheHitsAreRefusedBeforeAStreamRunsOutOfMemory` now has its own address; its assertions are unchanged.
 - **Cost.** Addresses with over about 100 responses, such as proxies that are not trusted, are refused from about 18,000 responses in all, by default.
 - **Limit.** Each further address can still take its 1/256, so 15 to 30 more reach the threshold of streams. Stripes are not counted by address.
+- **Speed.** With both rules, `BenchmarkCachedRead` takes 10.8 to 10.9 µs against 10.2 to 10.7 for a public blob, and 13.3 to 14.6 against 13.6 to 15.0 for a signed site (three alternating runs).

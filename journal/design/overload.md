@@ -202,6 +202,9 @@ With 0.45 it failed 49%, and did not recover. With 0.12 and one layer of three a
 - **Refusing late cache hits too** failed 78% of the reads of an overload of hits, against 54%, although all got an answer. At a share of 0.06, a refusal costs nearly as much as a hit.
 - **Counting any request that has waited** when a pause is told from a queue changed nothing: 7.9, 42 and 45; 0.8.
 
+**Through edges** ([bug 522](../bugs/bug-522-edge-launch-on-busy-cores.md)), `gateways-edge --edge --scale 0.25 --duration 16s --set corpus.size_mb=1600` ran with all its processes on three cores, both builds at once.
+On three seeds it failed 13, 37 and 26% of the reads, against 30, 32 and 35% before. That is within the spread of such runs. On two cores it failed 98 and 69%; the build before failed 90% on the second seed, and could not start its rotation on the first.
+
 ### What remains
 
 Let a gateway serve a random share `1 - q` of the attempts, and let the others time out for free. The three layers then send `1 + 3q + 6q² + 7q³ + 6q⁴ + 3q⁵ + q⁶` attempts per read, of which only three have a caller that still waits.
