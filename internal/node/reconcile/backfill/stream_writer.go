@@ -96,7 +96,9 @@ func (w *streamWriter) removeFailedPairs(items []*copyItem) {
 	w.mutex.Lock()
 	for _, item := range items {
 		item.hasFailed = true
-		if errors.Is(item.err, errSourceFailed) || errors.Is(item.err, assignment.ErrInvalidData) {
+		// A source converts a pair once, so the next attempt copies it. One that claims a conversion again loses the pair.
+		isConverted := errors.Is(item.err, errSourceConverted) && item.pair.state == stateUntried
+		if !isConverted && errors.Is(item.err, errSourceFailed) || errors.Is(item.err, assignment.ErrInvalidData) {
 			item.pair.hasSlowSource = errors.Is(item.err, errSourceSlow) || errors.Is(item.err, errSourceSilent)
 			if errors.Is(item.err, errSourceSilent) || wire.IsNodeUnavailable(item.err) {
 				item.pair.stalledSource = w.sourceNode
