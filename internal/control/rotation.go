@@ -112,7 +112,7 @@ func (c *Controller) submitRotation(ctx context.Context, request RotateRequest) 
 	t.mutex.Unlock()
 	switch {
 	case outcome.IsCancelled:
-		return RotateResult{}, newInvalidError("the rotation was cancelled by a pause of the schedule")
+		return RotateResult{}, newInvalidError("the rotation was cancelled by a pause of the schedule, or replaced by one that has failed")
 	case err == nil && !isAnswered && isStalled:
 		return RotateResult{}, fmt.Errorf("%w: too few nodes are up to start the rotation", ErrUnavailable)
 	}
@@ -127,14 +127,15 @@ func (c *Controller) withdrawRotation(ctx context.Context, request RotateRequest
 			result = next.describeOutcome(outcome)
 			return nil
 		}
-		next.addOutcome(startedRotation{RequestID: request.RequestID, IsCancelled: true})
-		if pending := next.Rotation; pending != nil && slices.Contains(pending.RequestIDs, request.RequestID) {
-			// Another caller may still wait for the same rotation.
-			pending.RequestIDs = slices.DeleteFunc(pending.RequestIDs, func(id uint64) bool { return id == request.RequestID })
-			if len(pending.RequestIDs) == 0 {
-				next.Rotation = nil
+		if pending := next.Rotation; pending != nil && !pending.isScheduled() {
+			// The rotation is that of its last request, which has replaced the others.
+			if pending.RequestIDs[len(pending.RequestIDs)-1] == request.RequestID {
+				next.answerRotationRequests(startedRotation{IsCancelled: true})
+				return nil
 			}
+			pending.RequestIDs = slices.DeleteFunc(pending.RequestIDs, func(id uint64) bool { return id == request.RequestID })
 		}
+		next.addOutcome(startedRotation{RequestID: request.RequestID, IsCancelled: true})
 		return nil
 	})
 	return result, err
