@@ -24,7 +24,7 @@ const (
 // Checkpoint is the current checkpoint of a catalog.
 type Checkpoint struct {
 	Name string
-	// Era is one that the cluster had reached before the checkpoint was named, unless IsFirst.
+	// Era is one that the cluster had reached before the checkpoint or its marker ended, unless IsFirst.
 	Era int64
 	// sequence is the highest one that had committed at its creation, and lastSequence the highest one now.
 	sequence, lastSequence int64
@@ -94,6 +94,12 @@ func (c *Catalog) ReplaceCheckpoint(ctx context.Context, current *Checkpoint, er
 }
 
 const whereCheckpointIsCurrent = " WHERE checkpoint_name = $1 AND marker_number = $2"
+
+// AdvanceCheckpointEra raises the Era of current to era, in which the cluster has shown that neither it nor its marker has ended.
+func (c *Catalog) AdvanceCheckpointEra(ctx context.Context, current *Checkpoint, era uint32) error {
+	return c.runStatement(ctx, "UPDATE catalog_state SET checkpoint_era = $3"+whereCheckpointIsCurrent+" AND checkpoint_era < $3",
+		current.Name, current.markerNumber, int64(era))
+}
 
 // MarkOutdated sets IsBackup and returns true if the catalog still names ended and its marker.
 func (c *Catalog) MarkOutdated(ctx context.Context, ended *Checkpoint) (isOutdated bool, err error) {

@@ -34,6 +34,7 @@ type Check struct {
 	// Service has a service token.
 	Service *client.Client
 	// AcceptsRead lets a read of the checkpoint's blob decide while the cluster issues no certificates. It cannot show that the marker has ended.
+	// Such a check, like a dry run, waits for no listing either.
 	AcceptsRead bool
 	// StartTime precedes the first attempt. A read from a cache decides only once it must have been filled after that.
 	StartTime time.Time
@@ -94,6 +95,9 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 		if isEnded, err = refsync.NewCluster(c.Service).HasTombstone(ctx, checkpoint.GetMarker()); isEnded {
 			state = "ended"
 		}
+	}
+	if err == nil && state == "live" && !c.AcceptsRead && !c.IsDryRun {
+		return c.confirmAbsentMarker(ctx, checkpoint)
 	}
 	if err == nil || !c.AcceptsRead {
 		return state, err

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
@@ -14,7 +15,10 @@ import (
 // CopyInvalidator ends the markers of a serving catalog.
 type CopyInvalidator struct {
 	catalog *catalog.Catalog
+	service *client.Client
 	cluster refsync.Cluster
+	// listings lets concurrent calls of findMarker share one listing.
+	listings singleflight.Group
 	// isMarkerVerified is set by the first success of findMarker.
 	isMarkerVerified atomic.Bool
 	// startCount counts the replacements that have started.
@@ -28,7 +32,7 @@ type CopyInvalidator struct {
 
 // NewCopyInvalidator returns the CopyInvalidator of served.
 func NewCopyInvalidator(served *catalog.Catalog, service *client.Client) *CopyInvalidator {
-	return &CopyInvalidator{catalog: served, cluster: refsync.NewCluster(service), lock: semaphore.NewWeighted(1)}
+	return &CopyInvalidator{catalog: served, service: service, cluster: refsync.NewCluster(service), lock: semaphore.NewWeighted(1)}
 }
 
 // OutdateCopies is refsync.Outbox.OutdateCopies. The calls that arrive during one replacement share the next.
@@ -68,6 +72,8 @@ func (i *CopyInvalidator) findMarker(ctx context.Context) (*catalog.Checkpoint, 
 	isOutdated, err := i.cluster.HasTombstone(ctx, checkpoint.GetMarker())
 	if isOutdated {
 		isOutdated, err = Check{Catalog: i.catalog}.confirmOutdated(ctx, checkpoint)
+	} else if err == nil && mayHaveDroppedMarker(checkpoint, i.service.GetEra()) {
+		_, err, _ = i.listings.Do("", func() (any, error) { return nil, Check{Catalog: i.catalog, Service: i.service}.VerifyCatalog(ctx) })
 	}
 	if isOutdated {
 		return nil, ErrOutdated
