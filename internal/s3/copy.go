@@ -193,7 +193,10 @@ func (b *backend) UploadPartCopy(
 			length = min(length, source.Size-offset)
 			part.Digest, err = b.digestRange(source, offset, length, upload.Object.Checksum.Algorithm)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return b.Catalog.RecordPartBlob(b.ctx, bucket, upload, source.BlobID)
 	})
 	if err != nil {
 		return output, err

@@ -77,6 +77,7 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	}
 	content := body{
 		Reader: input.Body, size: *input.ContentLength, checksum: getChecksum(input, input.ChecksumAlgorithm), uploadID: upload.ID,
+		prepareUpload: func(id client.ID) error { return b.Catalog.RecordPartBlob(b.ctx, bucket, upload, id) },
 	}
 	if declared, sent := upload.Object.Checksum.Algorithm, content.checksum.Algorithm; sent == "" {
 		content.checksum.Algorithm = declared

@@ -109,8 +109,16 @@ func (c *Catalog) changeUpload(
 	})
 }
 
+// RecordPartBlob precedes the add of the upload's part reference to the blob id, so that the end of upload deletes that
+// reference even if its part has failed or been replaced.
+func (c *Catalog) RecordPartBlob(ctx context.Context, bucket *Bucket, upload *Upload, id blob.ID) error {
+	return c.changeUpload(ctx, bucket, upload, func(t *transaction) error {
+		return t.runStatement("INSERT INTO part_blobs VALUES ($1, $2) ON CONFLICT DO NOTHING", upload.ID, &id)
+	})
+}
+
 // PutPart adds or replaces part, unless all parts would then exceed maxTotalSize. The reference to the blob of a
-// replaced part may be shared with other parts, so it is left to expire. That of part is deleted if the upload has ended.
+// replaced part may be shared with other parts, so it lasts until the upload ends. That of part is deleted if the upload has ended.
 func (c *Catalog) PutPart(ctx context.Context, bucket *Bucket, upload *Upload, part Part, order Order, maxTotalSize int64) error {
 	target := writeTarget{bucket, upload.Key, fmt.Sprintf("%s/%d", upload.ID, part.Number)}
 	isOpen := false
@@ -186,8 +194,11 @@ func (c *Catalog) CompleteUpload(ctx context.Context, bucket *Bucket, upload *Up
 
 // deleteParts makes the references of the parts due at once, since a restore aborts all uploads.
 func (t *transaction) deleteParts(bucket *Bucket, upload *Upload) error {
-	if err := t.runStatement("INSERT INTO garbage SELECT $1, blob_id, $2, $3, 0 FROM parts WHERE upload_id = $4 GROUP BY blob_id",
+	if err := t.runStatement(`INSERT INTO garbage SELECT $1, blob_id, $2, $3, 0 FROM (
+		SELECT blob_id FROM parts WHERE upload_id = $4 UNION SELECT blob_id FROM part_blobs WHERE upload_id = $4) AS blobs`,
 		upload.GetPartReference(), bucket.Owner, bucket.Name, upload.ID); err != nil {
+		return err
+	} else if err := t.runStatement("DELETE FROM part_blobs WHERE upload_id = $1", upload.ID); err != nil {
 		return err
 	}
 	return t.runStatement("DELETE FROM parts WHERE upload_id = $1", upload.ID)
