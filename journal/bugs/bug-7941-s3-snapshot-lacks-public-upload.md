@@ -9,4 +9,4 @@
   `TestS3SnapshotRepeatsNoWithdrawnPublication` keeps its assertions, and now drops the markers' tombstones.
 - **Cost:** A public upload waits for a lookup, a deletion and two transactions, which concurrent ones share, and leaves that tombstone. Each check of the catalog has one more lookup.
   In three alternating runs on busy cores, the median public upload took 31, 40 and 55 ms instead of 31, 20 and 27 ms. 400 concurrent ones took 1.5, 3.1 and 2.8 s instead of 2.5, 1.1 and 2.1 s. Both include [7942](bug-7942-signed-url-reads-interrupted-s3-write.md).
-- **Not covered:** The cluster forgets the tombstone after the retention. So the snapshot is accepted if no instance has served since the crash, for 7 days by default. That now holds for a publication too.
+- **Remainder:** The cluster drops the tombstone after the retention, which is [bug 8370](bug-8370-s3-snapshot-outlasts-its-marker.md).

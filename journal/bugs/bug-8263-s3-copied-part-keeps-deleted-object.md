@@ -6,4 +6,4 @@
 - **Fix:** That scope excludes `s3-part/`. A part that finds its upload ended has its reference deleted, and so have the parts of a deleted bucket.
 - **Tests:** `TestSignedTokenReadsThroughNoPartReference`, `TestPartOfAnEndedUploadIsDeleted`.
 - **Cost:** DeleteBucket has two more statements for each unfinished upload.
-- **Not covered:** The reference of a replaced or interrupted part is still left to expire. Only its owner's stored tokens read through it.
+- **Remainder:** Replaced and interrupted parts are [bug 8371](bug-8371-s3-replaced-part-survives-purge.md).

@@ -46,7 +46,7 @@ A snapshot cannot end a grant that it lacks, so each grant must first outdate al
 | Replace the checkpoint | It served publications ([bug 7525](../bugs/bug-7525-s3-snapshot-lacks-publication.md)), but takes an upload, which a full cluster refuses (7983), and was too slow for public uploads (7941). |
 | A counter in the expiry of one reference | It would outlast the retention, but the API sets only a relative lifetime. |
 | A live reference for each step | Each needs a stored blob and a later deletion, and one blob would collect all those tombstones. |
-| **A tombstone of a reference that never existed** | One write, which a full cluster accepts. The name is that of the checkpoint and a counter in the catalog. It is forgotten after the retention, but any running instance ends the checkpoint within 10 s. |
+| **A tombstone of a reference that never existed** | One write, which a full cluster accepts. The name is that of the checkpoint and a counter in the catalog. It is forgotten after the retention, but any running instance ends the checkpoint within 10 s. Without one, [a listing decides](../bugs/bug-8370-s3-snapshot-outlasts-its-marker.md). |
 
 ## What remains
 
