@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite" // Registers the driver "sqlite".
 )
@@ -56,8 +57,8 @@ type Catalog struct {
 	gatewayClock  atomic.Pointer[clockReading]
 	writeCount    atomic.Int64
 	eraSource     atomic.Pointer[func() uint32]
-	// sessionTimeline is the string of the last recordSessionTimeline.
-	sessionTimeline            atomic.Value
+	// timelines is shared by reader and writer.
+	timelines                  timelineTracker
 	requiresConfirmedPromotion atomic.Bool
 }
 
@@ -131,17 +132,23 @@ func (c *Catalog) openPostgresPool(
 		if err := configureSession(ctx, connection); err != nil {
 			return err
 		}
-		if err := c.recordSessionTimeline(ctx, connection); err != nil {
-			return errors.Join(err, connection.Close(ctx))
-		}
 		_ = takeWarning(connection) // One from the start of the session, as of a collation's version, concerns no commit.
 		if err := checkSession(ctx, connection); err != nil {
 			return errors.Join(err, connection.Close(ctx))
 		}
 		return nil
 	}
-	pool := stdlib.OpenDB(*config, append(options, stdlib.OptionAfterConnect(prepareSession), stdlib.OptionShouldPing(isUnresponsive),
-		stdlib.OptionResetSession(c.checkSessionTimeline))...)
+	poolConfig := *config
+	poolConfig.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+		if config.ValidateConnect != nil { // It implements target_session_attrs.
+			if err := config.ValidateConnect(ctx, connection); err != nil {
+				return err
+			}
+		}
+		return c.timelines.acceptConnection(ctx, connection)
+	}
+	pool := stdlib.OpenDB(poolConfig, append(options, stdlib.OptionAfterConnect(prepareSession), stdlib.OptionShouldPing(isUnresponsive),
+		stdlib.OptionResetSession(c.timelines.checkPooledConnection))...)
 	setPoolSize(pool, postgresPoolSize)
 	return pool
 }

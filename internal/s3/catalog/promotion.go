@@ -4,15 +4,20 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // The promotion of a replica starts a new PostgreSQL timeline, while instances may still read from the former primary. So the
 // catalog stores the timeline on which instances may write, and accepts a new one only after the leases of those reads have ended.
 
 const (
+	// LeaseDuration is how long an instance serves after it has confirmed that its server is the primary.
+	LeaseDuration = 10 * time.Second
 	// timelineExpression is NULL on a replica.
 	timelineExpression    = "CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
 	promotionPollInterval = 250 * time.Millisecond
@@ -76,22 +81,45 @@ func (c *Catalog) ConfirmPrimary(ctx context.Context) error {
 	return c.runTransaction(WithPromotionExemption(ctx), (*transaction).requireReplication)
 }
 
-// recordSessionTimeline stores the timeline of a new connection.
-func (c *Catalog) recordSessionTimeline(ctx context.Context, connection *pgx.Conn) error {
-	var timeline *string
-	if err := connection.QueryRow(ctx, "SELECT "+timelineExpression).Scan(&timeline); err != nil || timeline == nil {
+// timelineTracker keeps the connections of a catalog on one timeline. A lease that was renewed through the promoted replica
+// would otherwise cover reads from the former primary.
+type timelineTracker struct {
+	mutex sync.Mutex
+	// timeline is that of the newest connection. Timelines have a fixed width, and a promotion starts a higher one.
+	timeline string
+	// lastUseTime is when a connection to timeline was last opened or reused.
+	lastUseTime time.Time
+}
+
+// acceptConnection is a pgconn.ValidateConnectFunc, so the next host is tried after its error. It refuses a lower timeline while a
+// lease from the current one may be valid. Later it accepts one, since pg_upgrade resets the timeline.
+func (t *timelineTracker) acceptConnection(ctx context.Context, connection *pgconn.PgConn) error {
+	results, err := connection.Exec(ctx, "SELECT "+timelineExpression).ReadAll()
+	if err != nil || results[0].Rows[0][0] == nil {
 		return err
 	}
-	connection.PgConn().CustomData()[timelineKey] = *timeline
-	c.sessionTimeline.Store(*timeline)
+	timeline := string(results[0].Rows[0][0])
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if timeline < t.timeline && time.Since(t.lastUseTime) <= LeaseDuration {
+		return fmt.Errorf("the server is a former primary: its timeline is %s, expected %s", timeline, t.timeline)
+	}
+	connection.CustomData()[timelineKey] = timeline
+	t.timeline, t.lastUseTime = timeline, time.Now()
 	return nil
 }
 
-// checkSessionTimeline discards a pooled connection unless it has the timeline of the newest one. A lease that was renewed
-// through the promoted replica would otherwise cover reads from the former primary.
-func (c *Catalog) checkSessionTimeline(_ context.Context, connection *pgx.Conn) error {
-	if timeline, isPrimary := connection.PgConn().CustomData()[timelineKey]; isPrimary && timeline != c.sessionTimeline.Load() {
+// checkPooledConnection discards connection unless it has the timeline of the newest one.
+func (t *timelineTracker) checkPooledConnection(_ context.Context, connection *pgx.Conn) error {
+	timeline, isPrimary := connection.PgConn().CustomData()[timelineKey]
+	if !isPrimary {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if timeline != t.timeline {
 		return driver.ErrBadConn
 	}
+	t.lastUseTime = time.Now()
 	return nil
 }

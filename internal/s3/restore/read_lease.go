@@ -18,8 +18,7 @@ import (
 // promoted replica end the marker, and write only one lease later. By then, neither renewal has been possible for a whole lease.
 
 const (
-	leaseDuration = 10 * time.Second
-	// leaseTolerance exceeds the drift of two clocks during leaseDuration.
+	// leaseTolerance exceeds the drift of two clocks during catalog.LeaseDuration.
 	leaseTolerance  = 100 * time.Millisecond
 	renewalInterval = 2 * time.Second
 	// renewalRetryInterval follows a failure.
@@ -66,7 +65,7 @@ func (l *ReadLease) WaitUntilValid(timeout time.Duration) bool {
 
 // RenewLease makes one attempt. It must not overlap Run.
 func (l *ReadLease) RenewLease(ctx context.Context) error {
-	endTime := time.Now().Add(leaseDuration)
+	endTime := time.Now().Add(catalog.LeaseDuration)
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
@@ -131,7 +130,7 @@ func (l *ReadLease) confirmPromotion(ctx context.Context, timeline string) error
 		return err
 	} else if err := l.copies.OutdateCopies(catalog.WithPromotionExemption(ctx)); err != nil {
 		return err
-	} else if !wait.Sleep(ctx, leaseDuration+leaseTolerance) {
+	} else if !wait.Sleep(ctx, catalog.LeaseDuration+leaseTolerance) {
 		return ctx.Err()
 	}
 	return l.check.Catalog.ConfirmPromotion(ctx, timeline)
