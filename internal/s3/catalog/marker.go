@@ -16,6 +16,11 @@ func (c *Checkpoint) GetMarker() Reference {
 	return Reference{name, blob.ID(blob.Sum([]byte(name))), RecordOwner}
 }
 
+// HasLaterMarker reports whether c is the checkpoint earlier, after a replacement of its marker.
+func (c *Checkpoint) HasLaterMarker(earlier *Checkpoint) bool {
+	return c.Name == earlier.Name && c.markerNumber > earlier.markerNumber
+}
+
 // ReplaceMarker replaces the marker of current, unless another instance has replaced it or current. It returns the
 // tombstones of all replaced markers and checkpoints that are still in the outbox, once the synchronous replicas have them.
 func (c *Catalog) ReplaceMarker(ctx context.Context, current *Checkpoint) (entries []Entry, err error) {

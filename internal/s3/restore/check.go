@@ -92,7 +92,7 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 	state, err := getCheckpointState(ctx, checkpoint, c.Service)
 	if err == nil && state != "ended" {
 		var isEnded bool
-		if isEnded, err = refsync.NewCluster(c.Service).HasTombstone(ctx, checkpoint.GetMarker()); isEnded {
+		if isEnded, err = c.isMarkerEnded(ctx, checkpoint); isEnded {
 			state = "ended"
 		}
 	}
@@ -111,6 +111,16 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 		return "absent", nil
 	}
 	return "", err
+}
+
+// isMarkerEnded reports whether the marker of checkpoint has a tombstone, unless the catalog has since replaced only that marker.
+// The instance that replaced it found no tombstone. Public uploads can replace each marker before a distant caller has looked it up.
+func (c Check) isMarkerEnded(ctx context.Context, checkpoint *catalog.Checkpoint) (bool, error) {
+	if isEnded, err := refsync.NewCluster(c.Service).HasTombstone(ctx, checkpoint.GetMarker()); !isEnded {
+		return false, err
+	}
+	current, _ := c.Catalog.GetCheckpoint(ctx) // After a failure, confirmOutdated decides.
+	return current == nil || !current.HasLaterMarker(checkpoint), nil
 }
 
 // hasAnyCopyServed reports whether a catalog with one of the same buckets or access keys has stored its records. An instance
