@@ -78,6 +78,6 @@ func (p *pendingWrite) commitWrite(w writer, writeRow func() (catalog.Commit, er
 func (p *pendingWrite) endWrite() {
 	p.stopRenewal()
 	for _, id := range p.blobIDs {
-		_ = p.catalog.DiscardWrite(p.ctx, p.bucket.Name, p.getReference(id)) // Otherwise the write times out.
+		_ = p.catalog.DiscardWrite(p.ctx, p.bucket, p.object.Key, p.getReference(id)) // Otherwise the write times out.
 	}
 }

@@ -106,7 +106,7 @@ func TestReplacingAnObjectQueuesOnlyItsOldReference(t *testing.T) {
 		require.NoError(t, f.BeginWrite(t.Context(), secondReference))
 		_, err := f.PutObject(t.Context(), f.bucket, second.Object, Write{Order: f.beginWrite(t).Order, IsPending: true})
 		require.NoError(t, err)
-		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket.Name, secondReference))
+		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket, "key", secondReference))
 		actual, err := openFixture(t, f.location).FindObject(t.Context(), f.bucket, "key")
 		require.NoError(t, err)
 		require.Equal(t, second.Object, actual)
@@ -122,7 +122,7 @@ func TestGarbageIsRetainedUntilItsBucketIsPurged(t *testing.T) {
 		require.NoError(t, f.commitDeletion(t.Context(), "key", f.beginWrite(t)))
 		failedReference := Reference{failed.Reference, failed.BlobID, f.bucket.Owner}
 		require.NoError(t, f.BeginWrite(t.Context(), failedReference))
-		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket.Name, failedReference))
+		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket, "key", failedReference))
 		_, err := f.DeleteBucket(t.Context(), f.bucket, Order{}, confirmCaller)
 		require.NoError(t, err)
 		for _, step := range []struct{ purgedBucket, expectedName string }{{"other", failed.Reference}, {"bucket", deleted.Reference}} {

@@ -24,22 +24,38 @@ func (c *Catalog) RenewPendingWrite(ctx context.Context, name string) error {
 
 const deletePendingWrite = "DELETE FROM pending_writes WHERE reference = $1 AND blob_id = $2"
 
-// DiscardWrite makes reference due, unless its write has committed.
-func (c *Catalog) DiscardWrite(ctx context.Context, bucketName string, reference Reference) error {
-	return c.releasePendingWrite(ctx, bucketName, reference, dueNow)
+// DiscardWrite makes the reference of a failed write of key due, unless the write has committed. It does so also after the write
+// has timed out, since the cluster may have got reference after the deletion that followed the timeout.
+func (c *Catalog) DiscardWrite(ctx context.Context, bucket *Bucket, key string, reference Reference) error {
+	return c.runTransaction(ctx, func(t *transaction) error {
+		// This statement waits for a commit in progress, and no later one is possible.
+		if err := t.runStatement(deletePendingWrite, reference.Name, &reference.BlobID); err != nil {
+			return err
+		}
+		current, err := t.findObject(bucket, key)
+		if err != nil || current != nil && current.Reference == reference.Name && current.BlobID == reference.BlobID {
+			return err
+		}
+		return t.queueGarbage(bucket.Name, reference, dueNow)
+	})
+}
+
+// DiscardTimedOutWrite makes reference due, unless its write has committed.
+func (c *Catalog) DiscardTimedOutWrite(ctx context.Context, reference Reference) error {
+	return c.releasePendingWrite(ctx, reference, dueNow)
 }
 
 // OrphanWrite makes reference an orphan, unless its write has committed.
 func (c *Catalog) OrphanWrite(ctx context.Context, reference Reference) error {
-	return c.releasePendingWrite(ctx, "", reference, neverDue)
+	return c.releasePendingWrite(ctx, reference, neverDue)
 }
 
-func (c *Catalog) releasePendingWrite(ctx context.Context, bucketName string, reference Reference, releasedAt time.Time) error {
+func (c *Catalog) releasePendingWrite(ctx context.Context, reference Reference, releasedAt time.Time) error {
 	return c.runTransaction(ctx, func(t *transaction) error {
 		if rowCount, err := t.countChanges(deletePendingWrite, reference.Name, &reference.BlobID); rowCount == 0 {
 			return err
 		}
-		return t.queueGarbage(bucketName, reference, releasedAt)
+		return t.queueGarbage("", reference, releasedAt)
 	})
 }
 

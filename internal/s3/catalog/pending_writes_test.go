@@ -30,3 +30,20 @@ func TestWriteDoesNotCommitAfterItsReferenceHasBecomeAnOrphan(t *testing.T) {
 		require.EqualValues(t, 1, orphanCount)
 	})
 }
+
+// Bug 8421.
+func TestFailedWriteQueuesItsReferenceAgainAfterItsTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		upload := f.beginUpload(t, "key")
+		reference := Reference{upload.Reference, upload.BlobID, f.bucket.Owner}
+		require.NoError(t, f.BeginWrite(t.Context(), reference))
+		require.NoError(t, f.DiscardTimedOutWrite(t.Context(), reference))
+		require.NoError(t, f.DeleteGarbage(t.Context(), reference))
+
+		// The cluster gets the reference only now.
+		_, err := f.PutObject(t.Context(), f.bucket, upload.Object, Write{Order: f.beginWrite(t).Order, IsPending: true})
+		require.ErrorIs(t, err, ErrWriteExpired)
+		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket, "key", reference))
+		require.Equal(t, []string{reference.Name}, f.claimNames(t))
+	})
+}

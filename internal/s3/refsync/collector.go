@@ -74,7 +74,7 @@ func (c *Collector) endPendingWrite(ctx context.Context, reference catalog.Refer
 	} else if isLive {
 		return c.catalog.OrphanWrite(ctx, reference)
 	}
-	return c.catalog.DiscardWrite(ctx, "", reference)
+	return c.catalog.DiscardTimedOutWrite(ctx, reference)
 }
 
 func (c *Collector) claimGarbage(ctx context.Context, now time.Time, limit int) ([]catalog.Reference, error) {

@@ -319,7 +319,7 @@ func (m *model) runRequest(ctx context.Context, r request) {
 	}
 	if err != nil {
 		if r.next != nil && m.cluster.runStep(ctx, "discard "+r.next.Reference, func() {}) == nil {
-			assert.NoError(m, m.catalog.DiscardWrite(ctx, m.bucket.Name, reference))
+			assert.NoError(m, m.catalog.DiscardWrite(ctx, m.bucket, r.key, reference))
 		}
 		return
 	}
