@@ -39,7 +39,7 @@ func (b *backend) requireVerifiedCatalog(ctx fiber.Ctx) error {
 // startReadLease makes the first attempt at the lease that a PostgreSQL catalog needs, and then renews it in the background.
 func (b *backend) startReadLease(ctx context.Context) {
 	if b.Catalog.IsPostgres() {
-		b.readLease = restore.NewReadLease(b.Catalog, b.gateways.getTokenClient(b.Gateway.Token, false))
+		b.readLease = restore.NewReadLease(b.Catalog, b.gateways.getTokenClient(b.Gateway.Token, false), b.gateways.config)
 		_ = b.readLease.RenewLease(ctx) // Run repeats and logs a failure.
 		b.tasks.Go(func() { b.readLease.Run(b.ctx, b.Logger) })
 	}

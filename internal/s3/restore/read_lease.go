@@ -24,15 +24,18 @@ const (
 	// renewalRetryInterval follows a failure.
 	renewalRetryInterval = 200 * time.Millisecond
 	renewalTimeout       = 5 * time.Second
+	// renewalStallTimeout lets a renewal leave two silent gateways within renewalTimeout.
+	renewalStallTimeout = 2 * time.Second
 	// commitDelay is how long a renewal waits for the cluster before it also writes to the catalog.
 	commitDelay = time.Second
 )
 
 // ReadLease allows an instance to serve from a PostgreSQL catalog.
 type ReadLease struct {
-	check  Check
-	copies *CopyInvalidator
-	term   atomic.Pointer[leaseTerm]
+	// renewalCheck has a client with renewalStallTimeout. A promotion must also be confirmed on a slower cluster.
+	check, renewalCheck Check
+	copies              *CopyInvalidator
+	term                atomic.Pointer[leaseTerm]
 }
 
 type leaseTerm struct {
@@ -41,10 +44,12 @@ type leaseTerm struct {
 	renewed chan struct{}
 }
 
-// NewReadLease returns an expired lease on served, whose transactions wait for Run after a promotion.
-func NewReadLease(served *catalog.Catalog, service *client.Client) *ReadLease {
+// NewReadLease returns an expired lease on served, whose transactions wait for Run after a promotion. service has the configuration gateway.
+func NewReadLease(served *catalog.Catalog, service *client.Client, gateway client.Config) *ReadLease {
 	served.RequirePromotionConfirmation()
 	l := &ReadLease{check: Check{Catalog: served, Service: service, IsDryRun: true}, copies: NewCopyInvalidator(served, service)}
+	gateway.StallTimeout, l.renewalCheck = renewalStallTimeout, l.check
+	l.renewalCheck.Service, _ = client.New(gateway) // It has been accepted for service.
 	l.term.Store(&leaseTerm{renewed: make(chan struct{})})
 	return l
 }
@@ -72,7 +77,7 @@ func (l *ReadLease) RenewLease(ctx context.Context) error {
 	defer cancel()
 	results, isCheckDone := make(chan error, 2), make(chan struct{})
 	attempts.Go(func() {
-		err := l.check.VerifyCatalog(ctx)
+		err := l.renewalCheck.VerifyCatalog(ctx)
 		if results <- err; err != nil && !errors.Is(err, ErrOutdated) {
 			close(isCheckDone)
 		}
