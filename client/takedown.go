@@ -92,6 +92,13 @@ func (c *Client) takeDownBlob(ctx context.Context, id ID, owner *string, referen
 		return deleteReferences()
 	}
 	manifest, err := c.GetManifest(ctx, id)
+	if lacksShards(err) {
+		// An outage gives the same answer as a loss. Deleting a reference that no site uses waits for a write quorum, which ends that doubt.
+		if err := c.DeleteOwnerReference(ctx, id, references[0].Owner, site.GetReferenceName(id)+"/probe"); ignoreNotFound(err) != nil {
+			return err
+		}
+		manifest, err = c.GetManifest(ctx, id)
+	}
 	switch {
 	case errors.Is(err, ErrInvalidManifest):
 		return deleteReferences()

@@ -182,3 +182,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Refused uploads, the shared index sync and single grants (model-tested)](reviews/upload-refusals.md)
 - [Review of write intents (model-tested)](reviews/write-intents.md)
 - [The upload pacer](reviews/upload-pacer.md)
+- [The proxy files and the answers of the commands (model-tested)](reviews/proxy-files-and-commands.md)

@@ -110,12 +110,12 @@ func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Ident
 	for _, id := range slices.Collect(maps.Keys(blobs)) {
 		group.Go(func() error {
 			var selected *blob.Record
-			var isPublic, isSite bool
+			var isPublic, hasOtherName bool
 			err := lister.ListBlob(ctx, current, id, func(record blob.Record, isDeleted bool) {
 				if isDeleted || !record.IsLive(getTime()) {
 					return
 				}
-				isSite = isSite || record.Reference.Name == site.GetReferenceName(id)
+				hasOtherName = hasOtherName || record.Reference.Name != site.GetReferenceName(id)
 				if isPublic = isPublic || !record.IsPrivate(); selected == nil || record.ExpiresAt > selected.ExpiresAt {
 					selected = &record
 				}
@@ -125,7 +125,7 @@ func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Ident
 				return fmt.Errorf("look up blob %s: %w", id, err)
 			case selected == nil:
 				return fmt.Errorf("blob %s is absent, deleted or expired", id)
-			case isSite && !c.Site:
+			case !hasOtherName && !c.Site: // One such name proves nothing, since any owner may give it to its reference.
 				return fmt.Errorf("%s is a site: pass --site to load its files", id)
 			}
 			prewarm := membership.Prewarm{Size: selected.Size}

@@ -34,7 +34,7 @@ type signCommand struct {
 }
 
 func (c *signCommand) Help() string {
-	return "After it has printed the URL, it fails if the gateway refuses to read the blob for that issuer and owner. It only warns if the gateway does not answer."
+	return "After it has printed the URL, it fails if the gateway refuses that issuer or owner. It only warns if the owner has not stored the blob, or the gateway does not answer."
 }
 
 func (c *signCommand) Run(ctx context.Context, g *Globals) error {
@@ -82,11 +82,12 @@ func (c *signCommand) Run(ctx context.Context, g *Globals) error {
 	}
 	checkCtx, cancel := context.WithTimeout(ctx, signCheckTimeout)
 	defer cancel()
-	switch err := c.checkAccess(checkCtx, gateway); {
+	switch err := c.checkAccess(checkCtx, gateway, urls[0]); {
 	case errors.Is(err, client.ErrUnauthorized), errors.Is(err, client.ErrBlocked), errors.Is(err, client.ErrInvalidManifest):
 		return fmt.Errorf("the URL does not work: %w", err)
 	case errors.Is(err, client.ErrNotFound):
-		return fmt.Errorf("the URL does not work: the --owner %q has no live reference to %s", c.Owner, c.ID)
+		// The upload may follow.
+		fmt.Fprintf(os.Stderr, "gimbal: warning: the URL gets 404 until the --owner %q has a live reference to %s\n", c.Owner, c.ID)
 	case errors.Is(err, errSiteAsBlob):
 		return err
 	case err != nil:
@@ -96,10 +97,12 @@ func (c *signCommand) Run(ctx context.Context, g *Globals) error {
 }
 
 // checkAccess reads as the URL will, with a gateway that has a current token of the same claims.
-func (c *signCommand) checkAccess(ctx context.Context, gateway *client.Client) error {
+func (c *signCommand) checkAccess(ctx context.Context, gateway *client.Client, baseURL string) error {
 	// An invalid token would still read a public blob, which it does not in a path.
 	if _, err := gateway.DescribeToken(ctx); errors.Is(err, client.ErrNotFound) {
 		return errors.New("the server does not serve /v1/token") // A CDN may pass on only the reads.
+	} else if errors.Is(err, client.ErrUnauthorized) {
+		return confirmTokenRefusal(ctx, baseURL, err)
 	} else if err != nil {
 		return err
 	}
@@ -117,4 +120,20 @@ func (c *signCommand) checkAccess(ctx context.Context, gateway *client.Client) e
 		return errSiteAsBlob
 	}
 	return nil
+}
+
+// confirmTokenRefusal returns refusal if it concerns the signed token. A gateway then states a reason that an unsigned token does not get.
+// A CDN may drop the Authorization header, which a signed URL does not need, or demand credentials of its own.
+func confirmTokenRefusal(ctx context.Context, baseURL string, refusal error) error {
+	gateway, err := client.New(client.Config{URL: baseURL, Token: "unsigned", RetryBudget: -1})
+	if err != nil {
+		return err
+	}
+	switch _, err := gateway.DescribeToken(ctx); {
+	case !errors.Is(err, client.ErrUnauthorized):
+		return err
+	case err.Error() == refusal.Error():
+		return errors.New("the server does not pass on the Authorization header")
+	}
+	return refusal
 }

@@ -6,4 +6,4 @@
 - **Fix.** If the retry budget ends with 503 `unavailable`, it deletes the manifest, and fails with the command that lists the files. An overloaded or unreachable gateway still deletes nothing.
 - **Rejected.** Finding the files in the command needs a listing of the whole cluster, for which a token has no right.
 - **Test.** `TestTakedownOfASiteWithALostManifestFinishes`, which also runs the manual's command for the files.
-- **Cost.** An outage of the read that lasts for the whole budget and then lets the deletion pass needs that second command too.
+- **Cost.** It took a long outage for a loss: [bug 8405](bug-8405-takedown-during-an-outage-leaves-files.md).

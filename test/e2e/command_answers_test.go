@@ -58,8 +58,7 @@ func TestCommandsReportWhatTheyDid(t *testing.T) {
 			})
 		}
 		for expectedCause, test := range map[string][]string{
-			"no live reference": {"shop", "other", privateID}, "401": {"other", "studio", publicID},
-			"pass --site": {"shop", "studio", siteID}, "not a valid manifest": {"shop", "studio", privateID, "--site"},
+			"401": {"other", "studio", publicID}, "pass --site": {"shop", "studio", siteID}, "not a valid manifest": {"shop", "studio", privateID, "--site"},
 		} {
 			waitUntil(t, func(collect *assert.CollectT) { // A check that times out only warns.
 				result := signURL(test[0], test[1], test[2:]...)
@@ -68,6 +67,9 @@ func TestCommandsReportWhatTheyDid(t *testing.T) {
 				require.Contains(collect, result.stdout, "/v1/signed/")
 			})
 		}
+		waitUntil(t, func(collect *assert.CollectT) {
+			require.Contains(collect, signURL("shop", "other", privateID).stderr, `gets 404 until the --owner "other" has a live reference`)
+		})
 		offline := signURL("shop", "studio", privateID, "--gateway", newClosedServerURL())
 		require.NoError(t, offline.err)
 		require.Contains(t, offline.stderr, "not checked")

@@ -65,6 +65,8 @@ func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int, isOptional b
 	names, err := fileSystem.List(path)
 	if errors.Is(err, fs.ErrPermission) && isOptional && fileSystem.PathBase(path) == "lost+found" {
 		// Only root can list this directory of ext4, into which fsck may have moved segments. Any other could hold a store whose deletions count.
+		err = fmt.Errorf("%w; repeat the import as root, or, if root finds that directory empty, import only %s", err,
+			fileSystem.PathJoin(fileSystem.PathDir(path), findStoreParent(fileSystem, fileSystem.PathDir(path))))
 		i.unlisted = append(i.unlisted, Result{Path: path, Outcome: Failed, Err: err})
 		return nil
 	} else if err != nil {
