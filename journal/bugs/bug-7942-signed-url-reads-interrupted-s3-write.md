@@ -9,4 +9,4 @@
 - **Tests:** `TestS3SignedURLDoesNotReadAnInterruptedWrite`, `TestS3SignedURLDoesNotReadTheWriteOfACrashedInstance`, `TestWriteDoesNotCommitAfterItsReferenceHasBecomeAnOrphan`. The model test records its writes too.
 - **Cost:** One more transaction for each upload, copy and completion, and one every 5 s while the cluster stores it. A failed write leaves a tombstone. A write gets 503 if its instance or the catalog pauses for 30 s during it.
   In three alternating runs on busy cores with SQLite, the median private upload took 12, 16 and 20 ms instead of 18, 12 and 15 ms, and 3.0, 2.7 and 2.6 ms of the instance's CPU time instead of 2.6, 2.3 and 2.6 ms.
-- **Not covered:** The content is readable during the write, and after a crash for those 30 s or until an instance runs. Only `prune` finds a write that began after a snapshot which is served later.
+- **Not covered:** The content is readable during the write, and after a crash for those 30 s or until an instance runs ([bug 8372](bug-8372-signed-url-reads-uncommitted-s3-write.md)). Only `prune` finds a write that began after a snapshot which is served later.
