@@ -12,6 +12,16 @@ import (
 // handover is undone, or stay eligible before it fills a vacancy. Both cost little, and restore lost margin.
 const settlingDivisor = 10
 
+// Each reversal of a node's handover quadruples its settling time for the relief of a failure domain, up to maxReversalCount times.
+// A node whose probes pass only while it copies nothing would otherwise gain and lose its slots without end.
+const maxReversalCount = 4
+
+// reversalHistory counts the periods of impairment in which a node's handover was to be reversed. The latest began at impairedAt.
+type reversalHistory struct {
+	count      int
+	impairedAt time.Time
+}
+
 // Monitor follows how long each node has been in its condition, and decides on the epochs that no operator requests.
 // A new leader starts with a new Monitor.
 type Monitor struct {
@@ -24,14 +34,35 @@ type Monitor struct {
 	// The restoredNodes count as Failed until restoredUntil, whatever their condition.
 	restoredNodes map[committee.NodeID]time.Duration
 	restoredUntil time.Time
+	reversals     map[committee.NodeID]reversalHistory
 }
 
 // NewMonitor returns a monitor that evicts a node after it has been Failed for evictionTimeout.
 func NewMonitor(evictionTimeout time.Duration) *Monitor {
-	return &Monitor{evictionTimeout: evictionTimeout, evictionTimes: newTimeMap(0), impairedSince: newTimeMap(0), failedSince: newTimeMap(0)}
+	return &Monitor{
+		evictionTimeout: evictionTimeout, evictionTimes: newTimeMap(0), impairedSince: newTimeMap(0), failedSince: newTimeMap(0),
+		reversals: map[committee.NodeID]reversalHistory{},
+	}
 }
 
 func (m *Monitor) getSettlingTime() time.Duration { return m.evictionTimeout / settlingDivisor }
+
+// getBackoffTime returns how long a node must stay eligible before an epoch starts only to give it the slots of an overloaded domain.
+func (m *Monitor) getBackoffTime(id committee.NodeID) time.Duration {
+	return m.getSettlingTime() << (2 * m.reversals[id].count)
+}
+
+// recordReversals also forgets the history of each node that has been eligible for twice its backoff time.
+func (m *Monitor) recordReversals(reversals []committee.Move) {
+	maps.DeleteFunc(m.reversals, func(id committee.NodeID, _ reversalHistory) bool {
+		return m.hasLasted(m.eligibleSince, id, 2*m.getBackoffTime(id))
+	})
+	for _, move := range reversals {
+		if history, impairedAt := m.reversals[move.From], m.impairedSince[move.From]; !history.impairedAt.Equal(impairedAt) {
+			m.reversals[move.From] = reversalHistory{min(history.count+1, maxReversalCount), impairedAt}
+		}
+	}
+}
 
 // Observe records the conditions in c at now, which must be from a monotonic clock.
 func (m *Monitor) Observe(c Cluster, now time.Time) {
@@ -102,15 +133,17 @@ func (m *Monitor) ProposeRepair(c Cluster, vacancyCount int) (evicted []committe
 	if m.now.Sub(m.attemptedAt) < m.getSettlingTime() {
 		return nil, false
 	}
-	isSettled := func(member committee.Member) bool {
-		return m.hasLasted(m.eligibleSince, member.ID, m.getSettlingTime())
-	}
+	reversals := c.findReversals(m.GetStuckNodes())
+	m.recordReversals(reversals)
 	canFillVacancy := func(member committee.Member) bool {
-		return c.Committee.GetSlotCount(member.ID) == 0 && isSettled(member)
+		return c.Committee.GetSlotCount(member.ID) == 0 && m.hasLasted(m.eligibleSince, member.ID, m.getSettlingTime())
+	}
+	canRelieveDomain := func(member committee.Member) bool {
+		return m.hasLasted(m.eligibleSince, member.ID, m.getBackoffTime(member.ID))
 	}
 	evicted = m.selectEvictions(c, vacancyCount)
 	isProposed = len(evicted) > 0 || vacancyCount > 0 && slices.ContainsFunc(c.Committee.Members, canFillVacancy) ||
-		len(c.findReversals(m.GetStuckNodes())) > 0 || c.hasAvoidableExcess(isSettled) && c.IsHandoverOver()
+		len(reversals) > 0 || c.hasAvoidableExcess(canRelieveDomain) && c.IsHandoverOver()
 	if isProposed {
 		m.attemptedAt = m.now
 	}
