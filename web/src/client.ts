@@ -18,6 +18,7 @@ import {
   addReference,
   computeBlobId,
   extendReference,
+  type ReferenceSettings,
   type StoredBlob,
   type UploadOptions,
   uploadContent,
@@ -129,7 +130,7 @@ export class GimbalClient {
         addedMs += Math.max(expiryMs - fileExpiryMs, addedMs)
       ) {
         const ttl = stored.expiresAt ? `${Math.max(expiryMs - Date.now(), 0) + addedMs}ms` : "none";
-        const extended = await extendReference(this.getUrl(entry.id), { ...settings, ttl });
+        const extended = await this.#writeReference(extendReference, entry.id, { ...settings, ttl });
         fileExpiryMs = extended ? getExpiryMs(extended) : await this.#storeFile(entry, { ...settings, ttl });
       }
     });
@@ -137,10 +138,17 @@ export class GimbalClient {
   }
 
   /** Adds or renews the reference to a site's file, and resolves to its expiry. */
-  async #storeFile({ id, content }: SiteEntry, options: UploadOptions & { stallTimeoutMs: number }): Promise<number> {
+  async #storeFile({ id, content }: SiteEntry, options: ReferenceSettings): Promise<number> {
     return getExpiryMs(
-      (await addReference(this.getUrl(id), options)) ?? (await this.#uploadBlob(id, content, options)),
+      (await this.#writeReference(addReference, id, options)) ?? (await this.#uploadBlob(id, content, options)),
     );
+  }
+
+  /** Calls `write`, which is `addReference` or `extendReference`, for the owner of blob `id`. */
+  #writeReference(write: typeof addReference, id: string, options: ReferenceSettings): Promise<StoredBlob | undefined> {
+    const { owner } = this.#router.selectRoute(id, 0);
+    const url = `${owner.baseUrl}/v1/blobs/${id}`;
+    return this.#router.watchWrite(owner, options, (signal) => write(url, { ...options, signal }));
   }
 
   /** Stores `content` under a reference of the token's owner. It retries after refusals and interruptions. */
@@ -153,7 +161,7 @@ export class GimbalClient {
     for (let failureCount = 0; ; failureCount++) {
       // Every second attempt goes to a substitute, since the owner may be cut off from the nodes.
       const { owner, substitute = owner } = this.#router.selectRoute(id, 0, failureCount >> 1);
-      const gateway = failureCount % 2 ? substitute : owner;
+      const gateway = failureCount % 2 && substitute.isSuspended === owner.isSuspended ? substitute : owner;
       const startMs = performance.now();
       let sendingMs = 0;
       const onProgress: UploadOptions["onProgress"] = (progress) => {
@@ -162,7 +170,9 @@ export class GimbalClient {
       };
       try {
         const settings = { ...options, ...this.#options, onProgress, probe: gateway.probe };
-        return await uploadContent(`${gateway.baseUrl}/v1/blobs/${id}`, id, content, settings);
+        return await this.#router.watchWrite(gateway, settings, (signal) =>
+          uploadContent(`${gateway.baseUrl}/v1/blobs/${id}`, id, content, { ...settings, signal }),
+        );
       } catch (error) {
         if (!options.signal?.aborted && error instanceof GimbalError && error.code === "network") {
           gateway.suspendRequests();

@@ -40,7 +40,7 @@ export class RetryBudget {
   }
 }
 
-function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<void> {
+export function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve, reject) => {
     const handleAbort = () => {
       clearTimeout(timer);

@@ -1,4 +1,6 @@
+import { GimbalError } from "./errors.js";
 import { QueueProbe } from "./probe.js";
+import { waitForDelay } from "./retry.js";
 
 /** This many consecutive bytes of a blob have the same owner. The hash is that of the Go package `route`. */
 export const chunkSize = 16 << 20;
@@ -10,6 +12,9 @@ const hedgeFactor = 4;
 const hedgeShare = 0.05;
 const maxHedgeCount = 10;
 const suspensionMs = 10_000;
+/** A pending write probes its gateway after `firstProbeDelayMs`. A probe may take `probeMarginMs` longer than its delay. */
+const firstProbeDelayMs = 500;
+const probeMarginMs = 1000;
 
 export class Gateway {
   readonly baseUrl: string;
@@ -83,6 +88,40 @@ export class Router {
       route.owner = substitute;
     }
     return winner.response;
+  }
+
+  /**
+   * Runs `write`, a request to `gateway`. It aborts the request and suspends `gateway` if that ignores a probe which
+   * another gateway answers quickly. The probes' delay and timeout double, so a short pause does not restart a long upload.
+   */
+  async watchWrite<T>(
+    gateway: Gateway,
+    { signal, stallTimeoutMs }: { signal?: AbortSignal; stallTimeoutMs: number },
+    write: (signal: AbortSignal) => Promise<T>,
+  ): Promise<T> {
+    const [failover, completion] = [new AbortController(), new AbortController()];
+    const others = this.#gateways.filter((other) => other !== gateway);
+    others.sort((a, b) => Number(a.isSuspended) - Number(b.isSuspended));
+    const runProbes = async () => {
+      for (let probeCount = 0; others.length > 0 && stallTimeoutMs < Infinity; probeCount++) {
+        const delayMs = firstProbeDelayMs * 2 ** probeCount;
+        await waitForDelay(delayMs, completion.signal);
+        const timeoutMs = delayMs + probeMarginMs;
+        const timeout = waitForDelay(timeoutMs, completion.signal).then(() => undefined);
+        // The stall timers of uploads share these probes, and need half of `stallTimeoutMs`.
+        const measureLatency = ({ probe }: Gateway) =>
+          Promise.race([probe.measureLatency(Math.max(timeoutMs, stallTimeoutMs / 2)), timeout]);
+        const other = others[probeCount % others.length] as Gateway;
+        const [latencyMs, otherLatencyMs = Infinity] = await Promise.all([gateway, other].map(measureLatency));
+        completion.signal.throwIfAborted();
+        if (latencyMs === undefined && hedgeFactor * otherLatencyMs < timeoutMs) {
+          gateway.suspendRequests();
+          return failover.abort(new GimbalError("network", `${gateway.baseUrl} answered no probe in ${timeoutMs} ms`));
+        }
+      }
+    };
+    runProbes().catch(() => {}); // It rejects only at the completion.
+    return write(AbortSignal.any([failover.signal, signal ?? failover.signal])).finally(() => completion.abort());
   }
 
   /** Resolves to false once the substitute should be asked. */

@@ -65,7 +65,7 @@ export function extendReference(blobUrl: string, options: ReferenceSettings): Pr
   return postReference(`${blobUrl}/extend?${formatQuery({ ...options, visibility: undefined })}`, 200, options);
 }
 
-type ReferenceSettings = UploadOptions & { stallTimeoutMs: number };
+export type ReferenceSettings = UploadOptions & { stallTimeoutMs: number };
 
 async function postReference(
   url: string,
