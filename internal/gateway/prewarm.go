@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/base/route"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
@@ -22,10 +23,13 @@ import (
 const (
 	// prewarmPercent of the cache may be pinned. The rest is for liveness results and other blobs.
 	prewarmPercent = 90
-	// prewarmInterval separates the checks for ended prewarms and new owners, and the retries.
+	// prewarmInterval separates the checks for ended prewarms and new owners.
 	prewarmInterval    = time.Second
 	prewarmConcurrency = 4
 )
+
+// prewarmBackoff separates the retries of failed chunks. Every gateway and edge retries all of its own.
+var prewarmBackoff = wait.Backoff{MinDelay: prewarmInterval, MaxDelay: 16 * time.Second}
 
 // chunkKey names a membership.PrewarmChunk.
 type chunkKey struct {
@@ -43,6 +47,10 @@ type Prewarmer struct {
 	gatewayIDs []string
 	// loaded maps keys of pinned to uint64(0) once they are cached, or to the policy version under which their blob was absent.
 	loaded sync.Map
+	// retryTime, retryDelay and failedVersion, a policy version, describe the last load if that has failed.
+	retryTime     time.Time
+	retryDelay    time.Duration
+	failedVersion uint64
 }
 
 // NewPrewarmer makes agent report the capacity. The caller must call Run.
@@ -59,13 +67,12 @@ func (p *Prewarmer) Run(ctx context.Context) {
 		if current := p.agent.GetCommittee(); current != nil && p.agent.HasPolicy() && p.updateGatewayIDs() {
 			prewarms, version := p.agent.GetPrewarms()
 			chunks := p.selectChunks(membership.ListPrewarmChunks(prewarms, current.Params, p.agent.GetPrewarmTime()))
-			p.pinChunks(chunks, current.Params)
-			if err := p.loadChunks(ctx, chunks, current.Params); err != nil {
-				p.status.Error = fmt.Sprintf("%.200s", err)
-			} else {
-				p.status.PolicyVersion, p.status.Error = version, ""
+			if isChanged := p.pinChunks(chunks, current.Params); isChanged || version != p.failedVersion {
+				p.retryTime, p.retryDelay = time.Time{}, 0
 			}
-			p.agent.SetPrewarmStatus(p.status)
+			if !time.Now().Before(p.retryTime) {
+				p.recordLoad(version, p.loadChunks(ctx, chunks, current.Params))
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -73,6 +80,18 @@ func (p *Prewarmer) Run(ctx context.Context) {
 		case <-time.After(prewarmInterval):
 		}
 	}
+}
+
+// recordLoad reports err, the result of a load under the policy version, and schedules the retry.
+func (p *Prewarmer) recordLoad(version uint64, err error) {
+	if err != nil {
+		p.retryDelay = prewarmBackoff.GetNextDelay(p.retryDelay)
+		p.retryTime, p.failedVersion = time.Now().Add(wait.ApplyJitter(p.retryDelay)), version
+		p.status.Error = fmt.Sprintf("%.200s", err)
+	} else {
+		p.retryDelay, p.status.PolicyVersion, p.status.Error = 0, version, ""
+	}
+	p.agent.SetPrewarmStatus(p.status)
 }
 
 // updateGatewayIDs reports whether the process knows its share. With a partial list, a gateway would load the others' chunks
@@ -102,13 +121,13 @@ func (p *Prewarmer) selectChunks(chunks []membership.PrewarmChunk) []membership.
 	})
 }
 
-func (p *Prewarmer) pinChunks(chunks []membership.PrewarmChunk, params blob.Params) {
+func (p *Prewarmer) pinChunks(chunks []membership.PrewarmChunk, params blob.Params) (isChanged bool) {
 	pinned := make(map[chunkKey]bool, len(chunks))
 	for _, chunk := range chunks {
 		pinned[chunkKey{chunk.ID, chunk.Offset}] = true
 	}
 	if maps.Equal(pinned, p.pinned) {
-		return
+		return false
 	}
 	for key := range p.pinned {
 		if !pinned[key] {
@@ -119,6 +138,7 @@ func (p *Prewarmer) pinChunks(chunks []membership.PrewarmChunk, params blob.Para
 	p.gateway.fetcher.SetPinFilter(func(id blob.ID, stripeIndex int) bool {
 		return pinned[chunkKey{id, int64(stripeIndex) * int64(params.StripeSize) / route.ChunkSize * route.ChunkSize}]
 	})
+	return true
 }
 
 // loadChunks tries every chunk, and returns the first error. A blob that has ended is no error, and is tried again under
