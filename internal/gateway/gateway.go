@@ -207,6 +207,7 @@ func (g *Gateway) Drain() { g.isDraining.Store(true) }
 
 // Close fails the reads in progress and waits for their fetches.
 func (g *Gateway) Close() {
+	g.manifests.Close()
 	if g.disk != nil {
 		g.disk.Close()
 	}

@@ -82,9 +82,6 @@ func (g *Gateway) serveBlob(w *responseWriter, r *http.Request, id blob.ID, pres
 			tickets.manifestTicket = &viaSite.manifestTicket
 		}
 	}
-	if viaSite != nil {
-		request.ArrivalTime = viaSite.arrivalTime
-	}
 
 	reader := g.fetcher.NewReader(r.Context(), request)
 	defer reader.Close()

@@ -41,8 +41,6 @@ type siteRead struct {
 	manifestTicket pendingTicket
 	// hasOwnOrigin means that the request names the site's host.
 	hasOwnOrigin bool
-	// arrivalTime starts the timeout that the manifest's check and the file's read share. It excludes the load of the manifest, which may be large.
-	arrivalTime time.Time
 	// recheckTime is when the response next checks the manifest.
 	recheckTime time.Time
 }
@@ -76,14 +74,12 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	} else if err != nil {
 		return err
 	}
-	loadTime := time.Now()
-	manifest, err := g.getManifest(r.Context(), request, read.manifestResult.Record.Size)
+	manifest, err := g.getManifest(r.Context(), request, read.manifestResult.Record.Size, read.manifestReader.GetResponseDeadline())
 	if errors.Is(err, site.ErrInvalidManifest) {
 		return &apiError{http.StatusNotFound, "invalid_manifest", err.Error()}
 	} else if err != nil {
 		return err
 	}
-	read.arrivalTime = w.startTime.Add(time.Since(loadTime))
 	var isFound bool
 	if read.file, isFound = manifest.FindFile(target.path); !isFound {
 		return errNoSiteFile
@@ -103,8 +99,10 @@ func (g *Gateway) checkManifest(siteID blob.ID, s *siteRead) error {
 }
 
 // getManifest parses the blob of request, which has size bytes, unless that is cached. The caller must have checked its access.
-func (g *Gateway) getManifest(ctx context.Context, request fetch.ReadRequest, size int64) (*site.Manifest, error) {
-	return g.manifests.GetManifest(ctx, request.ID, size, func() ([]byte, error) { return g.readManifest(ctx, request, size) })
+func (g *Gateway) getManifest(ctx context.Context, request fetch.ReadRequest, size int64, deadline time.Time) (*site.Manifest, error) {
+	return g.manifests.GetManifest(ctx, request.ID, size, deadline, func(ctx context.Context) ([]byte, error) {
+		return g.readManifest(ctx, request, size)
+	})
 }
 
 // readManifest returns the size bytes of the blob of request.

@@ -15,6 +15,9 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
+// siteListingTimeout limits the wait for a manifest. It is no read of a client, so promise 3 does not apply.
+const siteListingTimeout = time.Minute
+
 // serveSiteBlobs answers wire.MethodListSiteBlobs.
 func (g *Gateway) serveSiteBlobs(ctx context.Context, call *rpc.Call, params blob.Params) error {
 	if call.Peer.Role != identity.RoleAdmin {
@@ -37,7 +40,7 @@ func (g *Gateway) serveSiteBlobs(ctx context.Context, call *rpc.Call, params blo
 	if err != nil {
 		return err
 	}
-	manifest, err := g.getManifest(ctx, request, result.Record.Size)
+	manifest, err := g.getManifest(ctx, request, result.Record.Size, time.Now().Add(siteListingTimeout))
 	if errors.Is(err, site.ErrInvalidManifest) {
 		return site.ErrInvalidManifest // The full message can quote the content.
 	} else if err != nil {

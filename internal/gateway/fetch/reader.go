@@ -168,6 +168,9 @@ func (r *Reader) Open() (liveness.Result, error) {
 	return r.result.Result, err
 }
 
+// GetResponseDeadline returns the time by which the request of the read must get its status.
+func (r *Reader) GetResponseDeadline() time.Time { return r.request.ArrivalTime.Add(r.timeout) }
+
 // IsPrivate reports whether only the read's audience may receive the current stripe.
 func (r *Reader) IsPrivate() bool { return r.result.IsPrivate }
 

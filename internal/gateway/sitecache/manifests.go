@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,10 +25,17 @@ const (
 	manifestOverhead = 1 << 10
 )
 
+// errLoadNotStarted makes another waiting caller, whose deadline may be later, start the load.
+var errLoadNotStarted = errors.New("the load of the manifest has not started")
+
 // Manifests is an LRU cache of parsed manifests and of parse errors. An entry grants no access. It is safe for concurrent use.
 type Manifests struct {
 	capacity               int64
 	smallLoads, largeLoads *semaphore.Weighted
+	// ctx ends at Close, under mutex.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	loaders sync.WaitGroup
 
 	mutex     sync.Mutex
 	entries   map[blob.ID]*manifestEntry
@@ -45,17 +53,30 @@ type manifestEntry struct {
 	cost     int64
 }
 
-// NewManifests returns a cache of capacity bytes. It always keeps the latest manifest, even a larger one.
+// ReadContent returns the bytes of a manifest. It may outlast the call of GetManifest that has started it.
+type ReadContent func(ctx context.Context) ([]byte, error)
+
+// NewManifests returns a cache of capacity bytes. It always keeps the latest manifest, even a larger one. The caller must call Close.
 func NewManifests(capacity int64) *Manifests {
+	ctx, cancel := context.WithCancel(context.Background())
 	return &Manifests{
-		capacity: capacity, entries: map[blob.ID]*manifestEntry{},
+		capacity: capacity, entries: map[blob.ID]*manifestEntry{}, ctx: ctx, cancel: cancel,
 		smallLoads: semaphore.NewWeighted(smallLoadBudget), largeLoads: semaphore.NewWeighted(site.MaxManifestSize),
 	}
 }
 
-// GetManifest returns the manifest id, which has size bytes. One of the concurrent callers that miss it calls its readContent,
-// and if that fails for a cause that may be the caller's own, the next one does.
-func (c *Manifests) GetManifest(ctx context.Context, id blob.ID, size int64, readContent func() ([]byte, error)) (*site.Manifest, error) {
+// Close cancels the running loads, and waits for them.
+func (c *Manifests) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.loaders.Wait()
+}
+
+// GetManifest returns the manifest id, which has size bytes, or admission.ErrOverloaded at deadline. A load that has started
+// continues for the caller's retry. One of the concurrent callers that miss the manifest supplies readContent, and if that
+// fails for a cause that may be the caller's own, the next one does.
+func (c *Manifests) GetManifest(ctx context.Context, id blob.ID, size int64, deadline time.Time, readContent ReadContent) (*site.Manifest, error) {
 	if err := site.CheckManifestSize(size); err != nil {
 		return nil, err
 	}
@@ -63,19 +84,18 @@ func (c *Manifests) GetManifest(ctx context.Context, id blob.ID, size int64, rea
 	if isLoaded {
 		return entry.manifest, entry.err
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetch.StreamTimeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for ; !isLoaded; entry, isLoaded, isNew = c.findEntry(id) {
-		if isNew {
-			manifest, err := c.loadManifest(ctx, size, readContent)
-			c.finishLoad(entry, manifest, err)
-			return manifest, err
+		if isNew && !c.startLoad(ctx, entry, size, readContent) {
+			c.finishLoad(entry, nil, errLoadNotStarted)
+			return nil, admission.ErrOverloaded
 		}
 		select {
 		case <-ctx.Done():
 			return nil, admission.ErrOverloaded
 		case <-entry.done:
-			if entry.element != nil || isClusterError(entry.err) { // It may have been evicted since.
+			if isNew || entry.element != nil || isClusterError(entry.err) { // It may have been evicted since.
 				return entry.manifest, entry.err
 			}
 		}
@@ -102,20 +122,31 @@ func (c *Manifests) findEntry(id blob.ID) (entry *manifestEntry, isLoaded, isNew
 	return entry, entry.element != nil, false
 }
 
-func (c *Manifests) loadManifest(ctx context.Context, size int64, readContent func() ([]byte, error)) (*site.Manifest, error) {
+// startLoad waits until ctx ends for size bytes of a load budget, so that no load is queued without a caller.
+func (c *Manifests) startLoad(ctx context.Context, entry *manifestEntry, size int64, readContent ReadContent) (isStarted bool) {
 	loads := c.largeLoads
 	if size <= smallManifestSize {
 		loads = c.smallLoads
 	}
-	if loads.Acquire(ctx, size) != nil {
-		return nil, admission.ErrOverloaded
+	if !loads.TryAcquire(size) && loads.Acquire(ctx, size) != nil {
+		return false
 	}
-	defer loads.Release(size)
-	content, err := readContent()
-	if err != nil {
-		return nil, err
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		loads.Release(size)
+		return false
 	}
-	return site.ParseManifest(content)
+	c.loaders.Go(func() {
+		defer loads.Release(size)
+		var manifest *site.Manifest
+		content, err := readContent(c.ctx)
+		if err == nil {
+			manifest, err = site.ParseManifest(content)
+		}
+		c.finishLoad(entry, manifest, err)
+	})
+	return true
 }
 
 func (c *Manifests) finishLoad(entry *manifestEntry, manifest *site.Manifest, err error) {

@@ -1,6 +1,7 @@
 package sitecache
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ func TestConcurrentReadsParseAManifestOnce(t *testing.T) {
 		var readers sync.WaitGroup
 		for range 100 {
 			readers.Go(func() {
-				_, err := c.GetManifest(t.Context(), blob.ID{}, 100, func() ([]byte, error) {
+				_, err := c.GetManifest(t.Context(), blob.ID{}, 100, time.Now().Add(time.Minute), func(context.Context) ([]byte, error) {
 					if time.Sleep(time.Second); readCount.Add(1) == 1 {
 						return nil, errRead
 					}
@@ -45,7 +46,7 @@ func TestManifestsEvictsTheLeastRecentlyUsed(t *testing.T) {
 	c := NewManifests(3 * manifestOverhead)
 	var readIndexes []byte
 	for _, index := range []byte{0, 1, 0, 2, 0, 2, 1} {
-		_, err := c.GetManifest(t.Context(), blob.ID{index}, 100, func() ([]byte, error) {
+		_, err := c.GetManifest(t.Context(), blob.ID{index}, 100, time.Now().Add(time.Minute), func(context.Context) ([]byte, error) {
 			readIndexes = append(readIndexes, index)
 			return [][]byte{encodedManifest, encodedManifest, []byte("invalid")}[index], nil
 		})
@@ -53,6 +54,6 @@ func TestManifestsEvictsTheLeastRecentlyUsed(t *testing.T) {
 	}
 	require.Equal(t, []byte{0, 1, 2, 1}, readIndexes)
 	require.Len(t, c.entries, 2)
-	_, err := c.GetManifest(t.Context(), blob.ID{3}, site.MaxManifestSize+1, nil)
+	_, err := c.GetManifest(t.Context(), blob.ID{3}, site.MaxManifestSize+1, time.Time{}, nil)
 	require.ErrorIs(t, err, site.ErrInvalidManifest)
 }

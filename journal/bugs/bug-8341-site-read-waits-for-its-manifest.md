@@ -1,0 +1,10 @@
+# Bug 8341: a site's read waited 10 s for its manifest
+
+- **Found by** a tester, at d74b435e, as a row of `docs/limits.md` that contradicts promise 3.
+- **Symptom.** A read waited up to 10 s in the queue for a manifest, and without a bound for a load of its own.
+- **Cause.** The load ran in the request that had missed the cache. A refusal would have cancelled it, so no manifest that needs over 0.8 s could ever have loaded. [Bug 6084](bug-6084-site-read-adds-timeouts.md) therefore excluded it from the deadline.
+- **Fix.** The cache runs the load, which continues for the retry. The manifest's check, the wait for it and the file's read share one deadline.
+  A load that has not started ends with its last reader, so the budgets of the loads also bound the background work.
+- **Cost.** The first reads of a site get 503 if those three steps take over 0.8 s: by calculation, above about 100,000 files, or beyond a round trip of 250 ms between edge and gateway.
+  A browser does not repeat a navigation by itself.
+- **Tests.** `TestSlowManifestDelaysNoStatusBeyondOneSecond`, `TestOnlyAStartedLoadOutlastsItsCallerUntilClose`.
