@@ -59,7 +59,7 @@ var methods = map[uint8]method{
 func newMethod[Request any](handle func(*service, context.Context, *rpc.Call, *Request) error, roles ...identity.Role) method {
 	return method{roles: roles, handle: func(s *service, ctx context.Context, call *rpc.Call) error {
 		var request Request
-		if err := codec.Unmarshal(call.Header, &request); err != nil {
+		if err := codec.UnmarshalMessage(call.Header, &request); err != nil {
 			return err
 		}
 		return handle(s, ctx, call, &request)

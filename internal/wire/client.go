@@ -87,7 +87,7 @@ func Call[Reply interface{ GetEpoch() uint64 }](
 		c.ObserveEpoch(member, 0)
 	}
 	if err == nil {
-		err = codec.Unmarshal(part.Header, &reply)
+		err = codec.UnmarshalMessage(part.Header, &reply)
 	}
 	if err != nil {
 		return reply, rpc.Part{}, fmt.Errorf("call method %d on node %s: %w", request.Method, member.ID, err)

@@ -53,6 +53,9 @@ func (r *varintReader) readPage() (page lease.Page, isSent bool) {
 	count := r.readValue()
 	if count == 0 {
 		return page, false
+	} else if count-1 > lease.MaxRevocationCount {
+		r.data, r.err = nil, errInvalidEncoding
+		return page, false
 	}
 	page.Cursor, page.MinEpoch = r.readValue(), r.readValue()
 	page.Age = time.Duration(min(r.readValue(), uint64(maxPageAge.Milliseconds()))) * time.Millisecond
