@@ -25,6 +25,8 @@ type disk struct {
 	syncCount atomic.Int64
 	// writeError, if not 0, is the syscall.Errno of every write. ENOSPC allows removals.
 	writeError atomic.Uintptr
+	// failsSegmentReads makes each read of a segment fail with EIO.
+	failsSegmentReads atomic.Bool
 	// onRead, if set, runs before each read of a file.
 	onRead atomic.Pointer[func(path string)]
 
@@ -41,6 +43,9 @@ func (d *disk) getFS() vfs.FS { return errorfs.Wrap(d.memory, errorfs.InjectorFu
 func (d *disk) injectFault(op errorfs.Op) error {
 	if onRead := d.onRead.Load(); onRead != nil && op.Kind == errorfs.OpFileReadAt {
 		(*onRead)(op.Path)
+	}
+	if op.Kind == errorfs.OpFileReadAt && d.failsSegmentReads.Load() && strings.HasSuffix(op.Path, ".segment") {
+		return syscall.EIO
 	}
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpLock || op.Kind == errorfs.OpMkdirAll {
 		return nil
