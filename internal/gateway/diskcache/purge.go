@@ -28,7 +28,7 @@ func (c *Cache) runPurges(ctx context.Context) {
 	for delay := firstSweepDelay; wait.Sleep(ctx, delay); delay = sweepInterval {
 		epoch := c.config.GetEpoch()
 		if startEpochs == nil || startEpochs[1] == 0 { // Any deletion that the feed can cover may have been missed.
-			windowStart := epoch - min(epoch, lease.WindowEpochs-1)
+			windowStart := max(epoch, lease.WindowEpochs) - lease.WindowEpochs + 1 // Epoch 0 has no deletion, and no table covers it.
 			startEpochs = []uint64{windowStart, windowStart}
 		}
 		for index := 0; index < directoryCount && ctx.Err() == nil; index++ {
