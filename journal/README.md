@@ -88,6 +88,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The node's store](design/store.md)
 - [The tombstone floor](design/tombstone-floor.md)
 - [Disks from before a loss or a restore](design/loss-history.md)
+- [An unreadable pair in a drain](design/unreadable-pair-in-a-drain.md)
 - [The cost of an upload](design/upload-batching.md)
 - [Sending an upload](design/upload.md)
 - [Uploads beside reads](design/uploads-beside-reads.md)
@@ -181,5 +182,6 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Upload batching (model-tested)](reviews/upload-batching.md)
 - [Refused uploads, the shared index sync and single grants (model-tested)](reviews/upload-refusals.md)
 - [Review of write intents (model-tested)](reviews/write-intents.md)
+- [Follow-up of the design review of d74b435e](reviews/design-review-follow-up.md)
 - [The upload pacer](reviews/upload-pacer.md)
 - [The proxy files and the answers of the commands (model-tested)](reviews/proxy-files-and-commands.md)
