@@ -45,8 +45,7 @@ type Catalog struct {
 	sessionLockID int32
 	// isPooled is set once a connection of reader has turned out to end at a pooler.
 	isPooled atomic.Bool
-	// detachedCount is the number of queries that runPromptly has stopped waiting for.
-	detachedCount atomic.Int32
+	lookups  *lookupQueue
 	// statements maps a query to its *sql.Stmt on reader.
 	statements sync.Map
 	id         string
@@ -99,7 +98,7 @@ func OpenForDryRun(ctx context.Context, location string) (*Catalog, error) {
 }
 
 func openCatalog(ctx context.Context, location string, usesObjects bool) (*Catalog, error) {
-	c := &Catalog{isPostgres: IsURL(location)}
+	c := &Catalog{isPostgres: IsURL(location), lookups: newLookupQueue()}
 	open := c.openSQLite
 	if c.isPostgres {
 		open = c.openPostgres

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,11 +18,14 @@ import (
 
 func TestSlowQueriesAreRefusedAndAFewContinue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, startTime := new(Catalog), time.Now()
+		queue, startTime := newLookupQueue(), time.Now()
+		var runningCount atomic.Int32
 		var queries sync.WaitGroup
 		for range 3 * postgresPoolSize {
 			queries.Go(func() {
-				_, err := runPromptly(t.Context(), c, func(ctx context.Context) (int, error) {
+				_, err := runPromptly(t.Context(), queue, func(ctx context.Context) (int, error) {
+					runningCount.Add(1)
+					defer runningCount.Add(-1)
 					ctx, cancel := context.WithTimeout(ctx, readTimeout)
 					defer cancel()
 					<-ctx.Done()
@@ -33,9 +37,39 @@ func TestSlowQueriesAreRefusedAndAFewContinue(t *testing.T) {
 		queries.Wait()
 		require.Less(t, time.Since(startTime), time.Second)
 		synctest.Wait()
-		require.EqualValues(t, postgresPoolSize, c.detachedCount.Load())
+		require.EqualValues(t, postgresPoolSize, runningCount.Load())
 		time.Sleep(readTimeout)
-		require.Zero(t, c.detachedCount.Load())
+		require.Zero(t, runningCount.Load())
+	})
+}
+
+// A cancelled query would close its connection.
+func TestLongQueueOfLookupsKeepsThePoolBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queryDuration, loadDuration, arrivalInterval = 80 * time.Millisecond, 10 * time.Second, 2 * time.Millisecond
+		queue, pool := newLookupQueue(), make(chan struct{}, postgresPoolSize)
+		var answerCount, cancelledCount atomic.Int32
+		var queries sync.WaitGroup
+		for range loadDuration / arrivalInterval {
+			time.Sleep(arrivalInterval)
+			queries.Go(func() {
+				startTime := time.Now()
+				_, err := runPromptly(t.Context(), queue, func(ctx context.Context) (int, error) {
+					pool <- struct{}{}
+					time.Sleep(queryDuration)
+					if <-pool; ctx.Err() != nil {
+						cancelledCount.Add(1)
+					}
+					return 0, nil
+				})
+				if assert.Less(t, time.Since(startTime), time.Second); err == nil {
+					answerCount.Add(1)
+				}
+			})
+		}
+		queries.Wait()
+		require.GreaterOrEqual(t, int(answerCount.Load()), int(postgresPoolSize*loadDuration/queryDuration))
+		require.Zero(t, cancelledCount.Load())
 	})
 }
 

@@ -87,7 +87,7 @@ func queryRows[T any, P row[T]](
 	defer convertError(&err)
 	arguments = encodeArguments(arguments) // This copies the strings, whose buffers the caller may reuse after a timeout.
 	if c, isCatalog := source.(*Catalog); isCatalog && c.isPostgres && isPrompt(ctx) {
-		return runPromptly(ctx, c, func(ctx context.Context) ([]T, error) { return scanRows[T, P](ctx, c, query, arguments) })
+		return runPromptly(ctx, c.lookups, func(ctx context.Context) ([]T, error) { return scanRows[T, P](ctx, c, query, arguments) })
 	}
 	return scanRows[T, P](ctx, source, query, arguments)
 }
