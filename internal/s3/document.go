@@ -38,9 +38,10 @@ func (r *request) getMaxDocumentSize() int64 {
 	return maxDocumentSize
 }
 
-// countNodes returns upper bounds on the elements and attributes of document.
+// countNodes returns upper bounds on the elements and attributes of document. An attribute has two quotes, which keys with "=" lack.
 func countNodes(document []byte) (elementCount, attributeCount int) {
-	return bytes.Count(document, []byte("<")) - bytes.Count(document, []byte("</")), bytes.Count(document, []byte("="))
+	countText := func(text string) int { return bytes.Count(document, []byte(text)) }
+	return countText("<") - countText("</"), min(countText("="), (countText(`"`)+countText("'"))/2)
 }
 
 // limitDocument makes the first read of an XML body, which follows the authentication, reserve the memory for decoding it. versitygw

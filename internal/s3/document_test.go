@@ -23,3 +23,8 @@ func FuzzNodeCountsBoundWhatTheDecoderFinds(f *testing.F) {
 		require.GreaterOrEqual(t, min(elementCount, attributeCount), 0)
 	})
 }
+
+func TestEqualsSignsInKeysAreNoAttributes(t *testing.T) {
+	_, attributeCount := countNodes([]byte(`<Delete xmlns="s3"><Object><Key>year=2026/month=1/day=2</Key></Object></Delete>`))
+	require.Equal(t, 1, attributeCount)
+}
