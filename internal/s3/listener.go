@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/gateway/httpserver"
@@ -26,7 +27,7 @@ const (
 func (b *backend) wrapListener(listener net.Listener) net.Listener {
 	listener = timeoutListener{limitedListener{listener, b.connections}}
 	if b.TLS != nil {
-		listener = tls.NewListener(listener, b.TLS)
+		listener = newTLSListener(listener, b.TLS, &handshakeSlots{freeCount: runtime.GOMAXPROCS(0)})
 	}
 	return presenceListener{listener}
 }
