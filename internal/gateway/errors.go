@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
 	"github.com/vanterra/gimbal/internal/gateway/edge"
 	"github.com/vanterra/gimbal/internal/gateway/fetch"
@@ -104,6 +105,9 @@ func (g *Gateway) writeError(w *responseWriter, r *http.Request, err error) {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="gimbal"`)
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))
+		if w.siteID != (blob.ID{}) { // A browser ignores Retry-After in a navigation.
+			w.Header().Set("Refresh", w.Header().Get("Retry-After"))
+		}
 		g.recordRefusal(response, "method", r.Method, "path", getLoggedPath(r), "error", err, "request_id", w.requestID)
 		if isFromBalancer(r) && g.isOwnFault(response) {
 			response = &apiError{http.StatusBadGateway, response.Code, response.Message}

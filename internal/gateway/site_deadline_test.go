@@ -37,6 +37,7 @@ func TestSlowManifestDelaysNoStatusBeyondOneSecond(t *testing.T) {
 				require.LessOrEqual(t, time.Since(startTime), time.Second)
 				require.Equal(t, http.StatusServiceUnavailable, response.Code)
 				require.NotEmpty(t, response.Header().Get("Retry-After"))
+				require.Equal(t, response.Header().Get("Retry-After"), response.Header().Get("Refresh"))
 
 				time.Sleep(time.Minute)
 				require.Equal(t, file.content, h.sendGet(path).Body.Bytes(), "the load has continued without a reader")

@@ -6,7 +6,7 @@
 - **Fix.** The cache runs the load, which continues for the retry. The manifest's check, the wait for it and the file's read share one deadline.
   A load that has not started ends with its last reader, so the budgets of the loads also bound the background work.
 - **Cost.** The first reads of a site get 503 if those three steps take over 0.8 s: by calculation, above about 100,000 files, or beyond a round trip of 250 ms between edge and gateway.
-  A browser does not repeat a navigation by itself.
+  The 503 of a site has a `Refresh` header, so that a browser repeats its navigation.
 - **Tests.** `TestSlowManifestDelaysNoStatusBeyondOneSecond`, `TestOnlyAStartedLoadOutlastsItsCallerUntilClose`.
 - **On the programs.** Eight manifests of 250,000 files, with 128 MiB of `--read-memory` (`hangs-large-manifests-delay-reads`): the slowest status took 0.81 s, every site was served within seven attempts, and the gateway's peak memory was 471 MiB.
   `stress-manifest-content-type-exhausts-memory` now repeats its read of a 64 MiB manifest after a 503, and passes with 388 MiB.
