@@ -177,6 +177,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Test of the order across a loss, and of confirmed erasures (model-tested)](reviews/loss-order-and-erasure.md)
 - [Test of the changes for the cost of a read and for overload (model-tested)](reviews/read-path-speed.md)
 - [Test of the erasure in lost+found, the confirmed 409 and the upgrade (model-tested)](reviews/set-aside-erasure-and-conflicts.md)
+- [Test of S3's markers, read lease and pending writes (model-tested)](reviews/s3-markers-and-leases.md)
 - [Leads that nobody has reproduced or refuted](reviews/untested-leads.md)
 - [The upgrade from d74b435e under load (model-tested)](reviews/upgrade-under-load.md)
 - [Upload batching (model-tested)](reviews/upload-batching.md)
