@@ -41,8 +41,9 @@ func (g *Gateway) forwardRequest(w *responseWriter, r *http.Request) error {
 			}
 			return count, trailer, err
 		},
-		ConfirmCaller: func(ctx context.Context) error { return httpserver.ConfirmRequest(ctx, r) },
-		SendContinue:  func() { w.ResponseWriter.WriteHeader(http.StatusContinue) },
+		ConfirmCaller:   func(ctx context.Context) error { return httpserver.ConfirmRequest(ctx, r) },
+		HasClientClosed: w.hasClientLeft,
+		SendContinue:    func() { w.ResponseWriter.WriteHeader(http.StatusContinue) },
 	}
 	if id, err := parseBlobID(r); err == nil {
 		request.BlobID = &id

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,6 +54,8 @@ type forwardSession struct {
 	trailer http.Header
 	// ended is closed once the handler of the request has returned.
 	ended chan struct{}
+	// hasClientClosed means that the edge's client has closed at least its sending side.
+	hasClientClosed atomic.Bool
 
 	// These fields belong to the handler of the request.
 	isBodyRequested bool
@@ -188,6 +191,10 @@ func (f *forwardedRequests) acceptInput(ctx context.Context, call *rpc.Call) err
 	f.mutex.Unlock()
 	if s == nil {
 		return nil // The response says why the request has ended.
+	}
+	if input.HasClientClosed && input.ConfirmationID == 0 {
+		s.hasClientClosed.Store(true)
+		return nil
 	}
 	input.content = call.Payload
 	key := inputKey{input.ConfirmationID, input.ChunkIndex}

@@ -75,6 +75,9 @@ func (w *responseWriter) WaitUntilDrained() (isDrained bool, err error) {
 
 // hasClientLeft reports whether the client has closed at least its sending side.
 func (w *responseWriter) hasClientLeft() bool {
+	if session, isForwarded := w.ResponseWriter.(*forwardSession); isForwarded && session.hasClientClosed.Load() {
+		return true
+	}
 	return w.clientContext.Err() != nil || w.connection != nil && w.connection.HasPeerClosed()
 }
 

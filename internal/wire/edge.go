@@ -173,7 +173,8 @@ type ForwardInput struct {
 
 	ConfirmationID int `cbor:"5,keyasint,omitempty"`
 	// IsConfirmed means that the client was waiting at some time after the edge received ConfirmationID.
-	// HasClientClosed says why it was not.
+	// HasClientClosed says why it was not. Without a ConfirmationID, it follows the last chunk, has the next ChunkIndex, and
+	// means that the client has closed at least its sending side.
 	IsConfirmed     bool `cbor:"6,keyasint,omitempty"`
 	HasClientClosed bool `cbor:"7,keyasint,omitempty"`
 }

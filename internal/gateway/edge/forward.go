@@ -30,6 +30,8 @@ const (
 	acceptanceTimeout = 5 * time.Second
 	// writeSuspension is how long forwarded requests avoid a gateway that has answered one with 503.
 	writeSuspension = 30 * time.Second
+	// closeCheckInterval is the time between two calls of ForwardedRequest.HasClientClosed.
+	closeCheckInterval = 250 * time.Millisecond
 	// deletionRetention exceeds the time until every gateway knows of a deletion.
 	deletionRetention = 2 * wire.FreshnessWindow
 )
@@ -48,6 +50,8 @@ type ForwardedRequest struct {
 	ReadBody func(buffer []byte) (count int, trailer []byte, err error)
 	// ConfirmCaller is that of upload.Target.
 	ConfirmCaller func(context.Context) error
+	// HasClientClosed reports whether the client has closed at least its sending side.
+	HasClientClosed func() bool
 	// SendContinue sends the status 100.
 	SendContinue func()
 }
@@ -189,8 +193,10 @@ func (f *forwarding) exchangeParts(ctx context.Context, key route.Key, tried []*
 		case <-ctx.Done():
 			return wire.ForwardPart{}, nil, ctx.Err()
 		case <-ticker.C:
-			if f.isAcknowledged.Load() {
-				ticker.Stop() // The connection fails once the gateway has been silent for 10 s.
+			if f.isAcknowledged.Load() { // The connection fails once the gateway has been silent for 10 s.
+				if ticker.Reset(closeCheckInterval); f.reportClientClose() {
+					ticker.Stop()
+				}
 			} else if f.checkSilence() {
 				if _, state := f.upstream.selectGateway(key, tried); state != route.StateUnreachable || time.Since(f.sendTime) > acceptanceTimeout {
 					return wire.ForwardPart{}, nil, errUnaccepted
@@ -229,6 +235,14 @@ func (f *forwarding) servePart(ctx context.Context, part wire.ForwardPart) {
 	case part.Status == http.StatusContinue:
 		f.request.SendContinue()
 	}
+}
+
+// reportClientClose tells the gateway if the client has closed its sending side after the body, which has then been sent.
+func (f *forwarding) reportClientClose() (isSent bool) {
+	if isSent = f.hasBodyEnded && f.buffer == nil && f.request.HasClientClosed(); isSent {
+		f.sendInput(rpc.ClassControl, &input{}, wire.ForwardInput{ChunkIndex: f.chunkIndex, HasClientClosed: true})
+	}
+	return isSent
 }
 
 // readBody appends what one read returns to the buffer. So small reads add up to large chunks while a window is full.
