@@ -44,6 +44,9 @@ func (g *Gateway) serveEdgeSync(ctx context.Context, call *rpc.Call) error {
 			earliest, latest := g.config.GetTimeBounds()
 			reply.LatestUnixMilli, reply.EarliestUnixMilli = latest.UnixMilli(), earliest.UnixMilli()
 			reply.ControllerUnixMilli = agent.GetControllerClock()
+			if request.NeedsPadding {
+				reply.Padding = make([]byte, wire.SyncPaddingSize)
+			}
 			return call.Send(codec.Marshal(reply), signedCommittee)
 		}
 		select {

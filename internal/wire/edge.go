@@ -43,7 +43,12 @@ type EdgeSyncRequest struct {
 	PolicyID      membership.PolicyID `cbor:"125,keyasint,omitempty"`
 	// MaxHoldTime is how long the gateway may wait for a newer document.
 	MaxHoldTime time.Duration `cbor:"3,keyasint,omitempty"`
+	// NeedsPadding asks for EdgeSyncReply.Padding.
+	NeedsPadding bool `cbor:"4,keyasint,omitempty"`
 }
+
+// SyncPaddingSize fills a jumbo frame.
+const SyncPaddingSize = 9 << 10
 
 // EdgeSyncReply describes the gateway at least HoldTime after the request arrived.
 type EdgeSyncReply struct {
@@ -59,6 +64,8 @@ type EdgeSyncReply struct {
 	EarliestUnixMilli int64 `cbor:"5,keyasint"`
 	// ControllerUnixMilli is the gateway's membership.Agent.GetControllerClock.
 	ControllerUnixMilli int64 `cbor:"7,keyasint,omitempty"`
+	// Padding has SyncPaddingSize bytes, so the reply arrives only if the path carries packets of the full size.
+	Padding []byte `cbor:"8,keyasint,omitempty"`
 }
 
 // EdgeReadRequest asks a gateway whether a blob is live, and for up to StripeCount decoded stripes, which may be 0. The

@@ -53,6 +53,8 @@ type member struct {
 	fetchDelay atomic.Int64
 	isProbing  atomic.Bool
 	probeTime  atomic.Pointer[time.Time]
+	// hasFailed is set from the failure of a connection, and needsPadding from that at any gateway, until a padded sync arrives.
+	hasFailed, needsPadding atomic.Bool
 	// writeRefusalTime is that of its latest 503 to a forwarded request, or nil.
 	writeRefusalTime atomic.Pointer[time.Time]
 	// readCounts has the open attempts of rpc.ClassRead by connection.
@@ -93,6 +95,17 @@ func (m *member) getState() route.State { return m.upstream.selector.GetState(m.
 
 func (m *member) markUnreachable() {
 	m.upstream.selector.SetBaseState(m.route, route.StateUnreachable)
+}
+
+// recordConnectionFailure makes every gateway pad its next sync. On a path that loses only large packets, a connection fails
+// only after a read, so small syncs on a new one, or from a gateway that sends no content, would keep the edge ready.
+func (m *member) recordConnectionFailure() {
+	if !m.hasFailed.Swap(true) {
+		for _, other := range m.upstream.gateways.Load().members {
+			other.needsPadding.Store(true)
+		}
+	}
+	m.needsPadding.Store(true)
 }
 
 // getAnswerTimeout returns how long a running gateway may take to answer a probe.
@@ -183,6 +196,7 @@ func (c *call) OnPart(part rpc.Part) {
 // OnDone implements rpc.Receiver.
 func (c *call) OnDone(err error) {
 	if errors.Is(err, rpc.ErrUnavailable) {
+		c.recordConnectionFailure()
 		c.markUnreachable()
 	}
 	c.deliver(event{call: c, isDone: true, err: err})
@@ -244,6 +258,9 @@ func (p probe) OnPart(part rpc.Part) {
 // and its timeout would grow to the length of one.
 func (p probe) OnDone(err error) {
 	if err != nil {
+		if errors.Is(err, rpc.ErrUnavailable) {
+			p.recordConnectionFailure()
+		}
 		p.markUnreachable()
 	} else if !p.isRepeated && time.Since(*p.probeTime.Load()) > p.getAnswerTimeout() {
 		p.startProbe(true)

@@ -101,7 +101,7 @@ func (u *Upstream) pollDocuments(ctx context.Context) {
 func (u *Upstream) syncDocuments(ctx context.Context, m *member) error {
 	agent := u.config.Agent
 	version, history := agent.GetSignedPolicy()
-	request := wire.EdgeSyncRequest{PolicyVersion: version, PolicyID: history.GetID()}
+	request := wire.EdgeSyncRequest{PolicyVersion: version, PolicyID: history.GetID(), NeedsPadding: m.needsPadding.Load()}
 	if agent.HasPolicy() {
 		request.MaxHoldTime = syncHoldTime
 		if _, err := agent.FindToken(""); errors.Is(err, membership.ErrNoPolicy) || agent.GetPolicyAge() > urgentPolicyAge {
@@ -140,6 +140,10 @@ func (u *Upstream) syncDocuments(ctx context.Context, m *member) error {
 		case received := <-events:
 			if received.isDone {
 				return cmp.Or(received.err, errIncompleteReply)
+			}
+			if request.NeedsPadding {
+				m.hasFailed.Store(false)
+				m.needsPadding.Store(false)
 			}
 			return u.acceptSyncReply(received.part, c.sendTime)
 		}
