@@ -42,7 +42,7 @@ func TestEdgeThatLosesLargeRepliesIsNotReady(t *testing.T) {
 }
 
 func TestEdgeStaysReadyAfterFailedConnectionsOnASlowLink(t *testing.T) {
-	runEdgeGroup(t, 3, remoteRoundTrip, func(t *testing.T, g *edgeGroup) {
+	runEdgeGroup(t, 3, remoteRoundTrip, func(_ *testing.T, g *edgeGroup) {
 		g.network.SetDownlinkRate("e0", 64<<10)
 		g.network.Kill(getGatewayID(0))
 		for range 5 {
