@@ -6,4 +6,4 @@
 - **Fix.** While the pacer has a standing queue, an upload whose client has closed its sending side ends with 503 `overloaded`, unless a quorum has its pairs. In the script, the first upload afterwards got 201 after 5 s, and none got 503.
 - **Test.** `TestUploadOfAClosedCallerEndsOnlyInAStandingQueue`.
 - **Cost.** In that overload, a client that closes its sending side and waits gets 503 too, and a retry sends the pairs again.
-- **Limit.** An edge does not tell its gateway that an HTTP/1 client has left.
+- **Behind an edge,** this was [bug 8500](bug-8500-edge-hides-a-closed-client.md).
