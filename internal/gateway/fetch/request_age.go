@@ -12,6 +12,8 @@ const (
 	// maxPausedRequestAge is the part of the wait that counts for pauseRecoveryTime after a pause of the process. Serving
 	// that backlog ends it soonest, whereas its refusal would start retries.
 	maxPausedRequestAge, pauseRecoveryTime = 200 * time.Millisecond, 2 * time.Second
+	// minPauseDuration is well below maxRequestAge, since the backlog of a pause also waits for a core and for admission.
+	minPauseDuration = 300 * time.Millisecond
 	// A backlog lasts while requests above maxPausedRequestAge are at most maxLateRequestGap apart.
 	maxLateRequestGap = 250 * time.Millisecond
 )
@@ -38,7 +40,7 @@ func (b *requestBacklog) countAge(age time.Duration) time.Duration {
 	}
 	// A queue that grows while the process runs has no request that was already that old at startTime.
 	duration := now.Sub(b.startTime)
-	b.lateTime, b.followsPause = now, b.followsPause || age-duration >= maxRequestAge
+	b.lateTime, b.followsPause = now, b.followsPause || age-duration >= minPauseDuration
 	if b.followsPause && duration < pauseRecoveryTime {
 		return maxPausedRequestAge
 	}

@@ -58,3 +58,17 @@ func TestLateMissIsRefusedUnlessItFollowsAPause(t *testing.T) {
 		requireOutcome(3*time.Second, admission.ErrOverloaded)
 	})
 }
+
+// Bug 8480.
+func TestBacklogOfAShortPauseKeepsTimeForAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var backlog requestBacklog
+		for pause := 300 * time.Millisecond; pause < time.Second; pause += 10 * time.Millisecond {
+			time.Sleep(time.Second)
+			require.Equal(t, maxPausedRequestAge, backlog.countAge(pause), "the first request after a pause of %s", pause)
+			const serviceTime = 100 * time.Millisecond
+			time.Sleep(serviceTime)
+			require.Equal(t, maxPausedRequestAge, backlog.countAge(pause+serviceTime), "the last request after a pause of %s", pause)
+		}
+	})
+}
