@@ -185,5 +185,6 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Review of write intents (model-tested)](reviews/write-intents.md)
 - [Follow-up of the design review of d74b435e](reviews/design-review-follow-up.md)
 - [The upload pacer](reviews/upload-pacer.md)
+- [Late requests, tickets and early refusals (model-tested)](reviews/late-requests.md)
 - [The controller's fixes, late sources and readiness (model-tested)](reviews/controller-fixes.md)
 - [The proxy files and the answers of the commands (model-tested)](reviews/proxy-files-and-commands.md)
