@@ -134,3 +134,25 @@ func isTimeout(err error) bool {
 	}](err)
 	return hasMethod && cause.Timeout()
 }
+
+// readError and budgetError format their text only on request, since that costs more than the rest of a local refusal.
+type readError struct {
+	id    ID
+	cause error
+}
+
+func (e *readError) Error() string { return fmt.Sprintf("get %s: %v", e.id, e.cause) }
+
+func (e *readError) Unwrap() error { return e.cause }
+
+type budgetError struct {
+	budget       time.Duration
+	attemptCount int
+	cause        error
+}
+
+func (e *budgetError) Error() string {
+	return fmt.Sprintf("retry budget of %v is spent at attempt %d: %v", e.budget, e.attemptCount, e.cause)
+}
+
+func (e *budgetError) Unwrap() error { return e.cause }

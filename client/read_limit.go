@@ -21,6 +21,9 @@ const (
 	minReadLimit                   = 16
 	// maxQueueTime also paces retries without backoff.
 	maxQueueTime = 50 * time.Millisecond
+	// While cores are short, only one in queuedDivisor excess reads queues. It waits for up to sampledQueueTime, which
+	// paces an unbounded retry loop. A larger divisor makes such a loop saturate the cores.
+	queuedDivisor, sampledQueueTime = 4, 100 * time.Millisecond
 	// probeDivisor reads per timeout are admitted beyond the limit, in case the admitted ones are stuck on a fault.
 	probeDivisor = 8
 	// The limit ends when no read has waited or timed out for readLimitDuration.
@@ -44,7 +47,11 @@ type readLimiter struct {
 	// waitingCount counts the reads that were admitted under a limit, while they wait for the network.
 	waitingCount  int
 	admissionTime time.Time
-	queue         list.List // of *readPermit, newest first
+	// lateWakeTime is when a queued read last resumed maxQueueTime after its timer.
+	lateWakeTime time.Time
+	// excessCount counts the reads that found no room.
+	excessCount uint
+	queue       list.List // of *readPermit, newest first
 }
 
 // readPermit follows one attempt of a read through its first maxBufferedSize bytes.
@@ -59,6 +66,8 @@ type readPermit struct {
 
 	queueElement *list.Element // guarded by limiter.mutex
 	admitted     chan struct{}
+	// queueTime limits the wait for admitted.
+	queueTime time.Duration
 }
 
 // acquirePermit returns a permit whose first wait has begun. callerTimeout is the time from the start of the read to the
@@ -67,32 +76,52 @@ func (l *readLimiter) acquirePermit(ctx context.Context, callerTimeout time.Dura
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	p, now := &readPermit{limiter: l, callerTimeout: callerTimeout}, time.Now()
-	l.mutex.Lock()
-	switch p.isLimited = now.Before(l.endTime) && callerTimeout > 0 && callerTimeout < 2*l.callerTimeout; {
-	case !p.isLimited:
-	case l.hasRoom(), now.Sub(l.admissionTime) >= min(l.timeout, readLimitDuration)/probeDivisor:
-		l.waitingCount, l.admissionTime = l.waitingCount+1, now
-	default:
-		p.admitted, p.queueElement, l.endTime = make(chan struct{}), l.queue.PushFront(p), now.Add(readLimitDuration)
-	}
-	l.mutex.Unlock()
-	if p.admitted != nil && !p.waitForAdmission(ctx) {
+	p := l.requestAdmission(callerTimeout)
+	if p == nil || p.admitted != nil && !p.waitForAdmission(ctx) {
 		return nil, l.newRefusal()
 	}
 	p.waitStartTime = time.Now()
 	return p, nil
 }
 
-// newRefusal returns an error that callers handle like a gateway's. It is final if the admitted reads already queue: a
-// caller that abandons its attempts would otherwise multiply the demand.
+// requestAdmission returns a permit that is admitted or queued, or nil for an immediate refusal.
+func (l *readLimiter) requestAdmission(callerTimeout time.Duration) *readPermit {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case !now.Before(l.endTime) || callerTimeout <= 0 || callerTimeout >= 2*l.callerTimeout:
+		return &readPermit{limiter: l, callerTimeout: callerTimeout}
+	case l.hasRoom(), now.Sub(l.admissionTime) >= min(l.timeout, readLimitDuration)/probeDivisor:
+		l.waitingCount, l.admissionTime = l.waitingCount+1, now
+		return &readPermit{limiter: l, callerTimeout: callerTimeout, isLimited: true}
+	}
+	l.endTime, l.excessCount = now.Add(readLimitDuration), l.excessCount+1
+	queueTime := maxQueueTime
+	if l.isShortOfCores() {
+		if l.excessCount%queuedDivisor != 0 {
+			return nil
+		}
+		queueTime = min(callerTimeout/3, sampledQueueTime)
+	}
+	p := &readPermit{limiter: l, callerTimeout: callerTimeout, isLimited: true, admitted: make(chan struct{}), queueTime: queueTime}
+	p.queueElement = l.queue.PushFront(p)
+	return p
+}
+
+// isShortOfCores reports whether a queued read has recently waited for a core for maxQueueTime. Each queued read then keeps
+// its callers' goroutines and timers alive, which lengthens the run queue until the admitted reads time out.
+func (l *readLimiter) isShortOfCores() bool { return time.Since(l.lateWakeTime) < readLimitDuration }
+
+// newRefusal returns an error that callers handle like a gateway's. It is final if the admitted reads already queue, or cores
+// are short: a caller that abandons its attempts would otherwise multiply the demand.
 func (l *readLimiter) newRefusal() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return &StatusError{
 		StatusCode: http.StatusServiceUnavailable, Code: "overloaded", isLocal: true,
 		Message: "the read was not sent, since most recent reads of this client timed out",
-		isFinal: l.meanTime-l.baseTime > l.getTargetQueueTime()/4,
+		isFinal: l.meanTime-l.baseTime > l.getTargetQueueTime()/4 || l.isShortOfCores(),
 	}
 }
 
@@ -103,7 +132,7 @@ func (l *readLimiter) getTargetQueueTime() time.Duration {
 func (l *readLimiter) hasRoom() bool { return float64(l.waitingCount) < l.limit }
 
 func (p *readPermit) waitForAdmission(ctx context.Context) (isAdmitted bool) {
-	timer := time.NewTimer(maxQueueTime)
+	startTime, timer := time.Now(), time.NewTimer(p.queueTime)
 	defer timer.Stop()
 	select {
 	case <-p.admitted:
@@ -113,6 +142,9 @@ func (p *readPermit) waitForAdmission(ctx context.Context) (isAdmitted bool) {
 	}
 	p.limiter.mutex.Lock()
 	defer p.limiter.mutex.Unlock()
+	if now := time.Now(); now.Sub(startTime) >= p.queueTime+maxQueueTime {
+		p.limiter.lateWakeTime = now
+	}
 	if p.queueElement != nil {
 		p.limiter.queue.Remove(p.queueElement)
 	}

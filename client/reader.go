@@ -68,7 +68,7 @@ func (c *Client) OpenRange(ctx context.Context, id ID, offset, length int64, lis
 		r.end = offset + min(length, blob.MaxSize)
 	}
 	if err := c.retryAttempts(ctx, &r.request, r.openFirstBody); err != nil {
-		return nil, fmt.Errorf("get %s: %w", id, err)
+		return nil, &readError{id, err}
 	}
 	return r, nil
 }

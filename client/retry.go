@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -70,7 +69,7 @@ func (c *Client) retryAttempts(ctx context.Context, r *request, attempt func(bas
 		}
 		remaining := time.Until(deadline)
 		if delay > remaining {
-			return fmt.Errorf("retry budget of %v is spent at attempt %d: %w", max(c.config.RetryBudget, 0), failureCount+1, err)
+			return &budgetError{max(c.config.RetryBudget, 0), failureCount + 1, err}
 		}
 		// Jitter only adds, so no retry precedes Retry-After.
 		if !wait.Sleep(ctx, min(delay+rand.N(delay), remaining)) {

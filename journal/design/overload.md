@@ -30,7 +30,32 @@ On real processes: `fleet-routed --scale 0.02 --duration 20s` without events, wh
 | A `tbf` of 1,400 Mbit/s for 600 reads/s, or 960 Mbit/s | 33, 50, 90, 92 | 22, 6, 4, **0** |
 | A quota of one core for 1,600 reads/s, which need about 0.4 | 81, 93, 94, 90 | 85, 88, 97, 93 |
 
-**The limit does not help a program that is short of cores** ([bug 6320](../bugs/bug-6320-client-short-of-cores-stays-overloaded.md)).
+### A client that is short of cores
+
+The limit alone does not help it ([bug 6320](../bugs/bug-6320-client-short-of-cores-stays-overloaded.md)). The runs have a program on one core, which reads 200 KB from two real gateways with timeouts of 2 s.
+1,600 reads/s take 0.43 of that core. It is stopped for 3 s, and observed for 13 to 23 s more. Other programs took up to half of the core at times, so single runs rank nothing.
+
+A collapsed client at 3,000 reads/s had up to 88,000 goroutines, refused 37,000 attempts a second at 27 µs each, and served about one read. In its profile, the collector took 33%, the limiter's queue 17% and
+the formatting of errors that nobody read 11%, both with their share of the collector, the scheduler 12% and the growth of stacks 9%.
+
+Cells are the runs that recovered, and the seconds after the pause that it took. *Layers* is three layers of three attempts at 1,600 reads/s. *Loop* retries at once for 2 s, at 2,000 reads/s.
+
+| Variant | Layers | Layers and the client's own retries | Loop |
+|---|---|---|---|
+| Before | 0 of 5 | 0 of 1 | 2 of 3; 9 s |
+| Errors are formatted on request | 0 of 1 | | |
+| Only one in 32 excess reads queues | 1 of 1; 9 s | | |
+| Both | 2 of 2; 3 and 9 s | | |
+| Both, the second only while queued reads wake late | 1 of 1; 9 s | 0 of 2 | |
+| That, and such refusals are final | 3 of 3; 9 s | 3 of 3; 7 to 9 s | **0 of 1** |
+| That, with a wait of 667 ms instead of 50 | 3 of 3; 7 to 9 s | 2 of 2; 7 to 9 s | **0 of 3** |
+| One in 8, for 200 ms | 3 of 4; 9 s | | 2 of 3; 7 and 13 s |
+| **One in 4, for 100 ms** | 4 of 4; 9 to 15 s | 2 of 2; 9 s | 3 of 3; 7 to 11 s |
+
+- **The two kinds of caller need opposite things.** A prompt refusal ends a bounded series of attempts sooner, and makes an unbounded loop spin. One in 32 with 50 ms also recovered from layers at 2,000 and 2,400 reads/s, in 9 and 17 s,
+  but collapsed a loop that had recovered before. The chosen variant keeps the loop's recovery, and at 2,000 reads/s still failed 82% of the layers' reads after 17 s.
+- **Wrong guess: a longer wait would pay for the prompt refusals.** The loop stayed at 45 to 80% of failed reads, probably because even a read that then succeeds makes dozens of attempts first.
+- At 1,000 reads/s, no read failed even before. The peak memory with the client's own retries fell from 1,670 to about 670 MiB.
 
 ## The gateway
 
@@ -212,4 +237,4 @@ The served attempts peak at 3.2 per read, for `q` near 0.7. So **a storm ends on
 With 2 per read the model gives 27% of successful reads; a run with about that rate had 31%. Duplicates are mostly hits, which is why 2.7 times the CPU time suffices and 2 times does not.
 Refusals instead of timeouts cause no duplicates, but 27 of them cost more than a read. Cheaper connections would move the threshold by at most a tenth.
 
-HTTP/2 requests have no age, and are unchanged. Nothing was tried for the client ([bug 6320](../bugs/bug-6320-client-short-of-cores-stays-overloaded.md)).
+HTTP/2 requests have no age, and are unchanged.
