@@ -24,6 +24,8 @@ const (
 	shareRatio = 7
 	// requestsPerCore small requests keep a core busy for under 200 ms.
 	requestsPerCore = 64
+	// maxCoreLimitedBodySize is below the minimum size of a part, of which a tool sends many at once.
+	maxCoreLimitedBodySize = 4 << 20
 	// surplusPerCore more are admitted after each probe that waits for no long run queue.
 	surplusPerCore                          = 4
 	idleProbeInterval, maxIdleProbeDuration = time.Millisecond, 3 * time.Millisecond
@@ -140,11 +142,11 @@ func (r *request) admitRequest() (err error) {
 	if r.isWrite() {
 		cores, handlers = &b.writeCores, &b.writes
 	}
-	isSmall := !r.isWrite() || r.Request().Header.ContentLength() <= maxMemoryBodySize
-	if isSmall && r.isWrite() {
+	bodySize := r.Request().Header.ContentLength()
+	if r.isWrite() && bodySize <= maxMemoryBodySize {
 		err = r.enterWriteWindow()
 	}
-	if isSmall && err == nil {
+	if err == nil && (!r.isWrite() || bodySize <= maxCoreLimitedBodySize) {
 		err = acquireShare(r, cores, r.clientKey, 1)
 	}
 	if err == nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
@@ -285,9 +286,19 @@ func TestS3AnswersAClientThatHasClosedOnlyItsSendingSide(t *testing.T) {
 	}
 }
 
-// Each round holds its uploads at the gateway until their clients have timed out.
 func TestS3RefusesUploadsAfterMostHaveTimedOut(t *testing.T) {
 	t.Parallel()
+	requireRefusalAfterTimeouts(t, "content")
+}
+
+func TestS3RefusesLargeUploadsAfterMostHaveTimedOut(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 8220)
+	requireRefusalAfterTimeouts(t, strings.Repeat("x", 600_000))
+}
+
+// Each round holds its uploads of content at the gateway until their clients have timed out.
+func requireRefusalAfterTimeouts(t *testing.T, content string) {
 	const uploadCount, maxRoundCount = 48, 10
 	s := startS3Setup(t, catalogtest.NewSQLiteLocation(t))
 	createS3Bucket(t, s.server.url, s.alice, "bucket", "")
@@ -301,7 +312,7 @@ func TestS3RefusesUploadsAfterMostHaveTimedOut(t *testing.T) {
 		})
 		var connections []*net.TCPConn
 		for index := range uploadCount {
-			request := s.signRequest(t, http.MethodPut, fmt.Sprintf("/bucket/%d-%d", round, index), "content")
+			request := s.signRequest(t, http.MethodPut, fmt.Sprintf("/bucket/%d-%d", round, index), content)
 			connections = append(connections, s.server.sendBytes(t, encodeRequest(t, request)))
 		}
 		time.Sleep(2 * time.Second)
