@@ -155,6 +155,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Routing and prewarming, model-tested](reviews/routing.md)
 - [Test of hidden public writes, policies and S3's moves (model-tested)](reviews/hidden-writes-and-s3-moves.md)
 - [Test of the S3 catalog's upkeep (model-tested)](reviews/s3-catalog-upkeep.md)
+- [Test of the admission in `gimbal-s3` (model-tested)](reviews/s3-admission.md)
 - [Test of several S3 instances under faults (model-tested)](reviews/s3-instances-under-faults.md)
 - [S3 leads that were not bugs](reviews/s3-leads.md)
 - [The S3 restore, prune, backup and migration (model-tested)](reviews/s3-restore.md)
