@@ -64,11 +64,14 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	}
 	request := newReadRequest(w, id, c.Params)
 	request.GetRanges = func(int64) []fetch.Range { return nil }
+	if !g.manifests.HasEntry(id) {
+		request.Expected = fetch.Range{Length: 1} // The check fetches the first stripe, which saves the load a round trip.
+	}
 	read := &siteRead{manifestTicket: pendingTicket{id: id}, hasOwnOrigin: hasOwnOrigin, recheckTime: w.startTime.Add(siteRecheckInterval)}
 	request.Requester.Ticket = &read.manifestTicket.value
 	read.manifestReader = g.fetcher.NewReader(r.Context(), request)
 	defer read.manifestReader.Close()
-	// The check precedes the cache of manifests, so a caller without access can neither see an entry nor delay its load.
+	// The check precedes GetManifest, so a caller without access can neither see an entry nor delay its load.
 	if read.manifestResult, err = read.manifestReader.Open(); errors.Is(err, liveness.ErrNotFound) {
 		return cmp.Or(tokenError, err)
 	} else if err != nil {
@@ -80,6 +83,7 @@ func (g *Gateway) serveSiteFile(w *responseWriter, r *http.Request, id blob.ID, 
 	} else if err != nil {
 		return err
 	}
+	read.manifestReader.ReleaseStripes()
 	var isFound bool
 	if read.file, isFound = manifest.FindFile(target.path); !isFound {
 		return errNoSiteFile

@@ -134,6 +134,9 @@ func (r *Reader) Close() {
 	r.releaseHandles()
 }
 
+// ReleaseStripes releases the stripes of ReadRequest.Expected, for an open read without ranges that only renews its result.
+func (r *Reader) ReleaseStripes() { r.releaseHandles() }
+
 // KeepForRetry follows Open. It lets the read's fetches run, and keeps their results for LingerDuration. A read
 // that the nodes cannot deliver within FirstByteTimeout depends on that, so one with a stripe may use more memory.
 func (r *Reader) KeepForRetry() {

@@ -73,6 +73,13 @@ func (c *Manifests) Close() {
 	c.loaders.Wait()
 }
 
+// HasEntry reports whether the manifest id is cached or loading.
+func (c *Manifests) HasEntry(id blob.ID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[id] != nil
+}
+
 // GetManifest returns the manifest id, which has size bytes, or admission.ErrOverloaded at deadline. A load that has started
 // continues for the caller's retry. One of the concurrent callers that miss the manifest supplies readContent, and if that
 // fails for a cause that may be the caller's own, the next one does.
