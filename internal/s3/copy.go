@@ -182,7 +182,7 @@ func (b *backend) UploadPartCopy(
 	source, err := b.referenceSource(ctx, *input.CopySource, input.ExpectedSourceBucketOwner, versity.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	}, b.getPartOptions(upload), func(source readableObject) error {
+	}, b.getPartOptions(bucket, upload), func(source readableObject) error {
 		// Unless the client names the source's ETag, it may have derived its ranges from the size of the replaced object.
 		if origin := upload.Object.InitialOrigin; isOwnSource && !hasETag && origin != nil && *origin != source.GetOrigin() {
 			return catalog.ErrObjectChanged

@@ -63,8 +63,16 @@ func (b *backend) getOpenUpload(
 }
 
 // getPartOptions describes the reference of a part. It expires soon after its upload, whatever the catalog holds.
-func (b *backend) getPartOptions(upload *catalog.Upload) []client.Option {
+func (b *backend) getPartOptions(bucket *catalog.Bucket, upload *catalog.Upload) []client.Option {
 	return []client.Option{
+		// A part that arrives after the end of upload must not revive the reference that this end has deleted.
+		client.WithReservationCheck(func(ctx context.Context) error {
+			current, err := b.Catalog.GetUpload(ctx, bucket, upload.Key, upload.ID)
+			if err == nil && current.IsComplete {
+				return s3err.GetNoSuchUploadErr(upload.ID)
+			}
+			return err
+		}),
 		client.WithReference(upload.GetPartReference()), client.WithVisibility(client.Private),
 		client.WithTTL(max(upload.ExpiresAt.Sub(b.Catalog.GetEarliestTime()), 0) + min(b.UploadExpiry, maxPartGracePeriod)),
 	}
@@ -84,7 +92,7 @@ func (b *backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s
 	} else if declared != "" && declared != sent {
 		return nil, s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(declared), types.ChecksumAlgorithm(sent))
 	}
-	digest, id, err := b.spool.storeBody(ctx, content, b.getPartOptions(upload)...)
+	digest, id, err := b.spool.storeBody(ctx, content, b.getPartOptions(bucket, upload)...)
 	if err != nil {
 		return nil, err
 	}
