@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster/inventory"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/committee/committeetest"
 	"github.com/vanterra/gimbal/internal/control"
@@ -264,6 +265,7 @@ func (g *gatewayHost) start() {
 			IsUplinkLimited: func() bool { return time.Now().Unix()%2 == 0 },
 		},
 		GetCommittee: p.agent.GetCommittee, CheckReadiness: monitor.CheckReadiness,
+		ListReferences: inventory.NewReferenceLister(p.endpoint).ListPartition,
 	})
 	p.handler, p.revocations = handler, revocations
 	// The address is only a name in the simulated network.
