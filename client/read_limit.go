@@ -24,6 +24,8 @@ const (
 	// While cores are short, only one in queuedDivisor excess reads queues. It waits for up to sampledQueueTime, which
 	// paces an unbounded retry loop. A larger divisor makes such a loop saturate the cores.
 	queuedDivisor, sampledQueueTime = 4, 100 * time.Millisecond
+	// Cores are short from minLateWakeCount late wake-ups on. One stall of the process delays each queued read only once.
+	minLateWakeCount = 256
 	// probeDivisor reads per timeout are admitted beyond the limit, in case the admitted ones are stuck on a fault.
 	probeDivisor = 8
 	// The limit ends when no read has waited or timed out for readLimitDuration.
@@ -47,8 +49,10 @@ type readLimiter struct {
 	// waitingCount counts the reads that were admitted under a limit, while they wait for the network.
 	waitingCount  int
 	admissionTime time.Time
-	// lateWakeTime is when a queued read last resumed maxQueueTime after its timer.
-	lateWakeTime time.Time
+	// lateWakeTime is when a queued read last resumed maxQueueTime after its timer. lateWakeCount counts such
+	// wake-ups since the last gap of readLimitDuration.
+	lateWakeTime  time.Time
+	lateWakeCount uint
 	// excessCount counts the reads that found no room.
 	excessCount uint
 	queue       list.List // of *readPermit, newest first
@@ -109,9 +113,11 @@ func (l *readLimiter) requestAdmission(callerTimeout time.Duration) *readPermit 
 	return p
 }
 
-// isShortOfCores reports whether a queued read has recently waited for a core for maxQueueTime. Each queued read then keeps
+// isShortOfCores reports whether many queued reads have recently waited for a core for maxQueueTime. Each queued read then keeps
 // its callers' goroutines and timers alive, which lengthens the run queue until the admitted reads time out.
-func (l *readLimiter) isShortOfCores() bool { return time.Since(l.lateWakeTime) < readLimitDuration }
+func (l *readLimiter) isShortOfCores() bool {
+	return l.lateWakeCount >= minLateWakeCount && time.Since(l.lateWakeTime) < readLimitDuration
+}
 
 // newRefusal returns an error that callers handle like a gateway's. It is final if the admitted reads already queue, or cores
 // are short: a caller that abandons its attempts would otherwise multiply the demand.
@@ -143,7 +149,10 @@ func (p *readPermit) waitForAdmission(ctx context.Context) (isAdmitted bool) {
 	p.limiter.mutex.Lock()
 	defer p.limiter.mutex.Unlock()
 	if now := time.Now(); now.Sub(startTime) >= p.queueTime+maxQueueTime {
-		p.limiter.lateWakeTime = now
+		if now.Sub(p.limiter.lateWakeTime) >= readLimitDuration {
+			p.limiter.lateWakeCount = 0
+		}
+		p.limiter.lateWakeTime, p.limiter.lateWakeCount = now, p.limiter.lateWakeCount+1
 	}
 	if p.queueElement != nil {
 		p.limiter.queue.Remove(p.queueElement)

@@ -38,9 +38,29 @@ func TestExcessReadsSkipTheQueueOnlyWhileCoresAreShort(t *testing.T) {
 			return time.Since(startTime)
 		}
 		require.Equal(t, attemptCount*maxQueueTime, measureAttempts(), "with punctual timers")
-		requireRefusal(delayedContext{t.Context(), 4 * maxQueueTime})
-		require.Equal(t, attemptCount/queuedDivisor*sampledQueueTime, measureAttempts(), "after a late timer")
+		for range minLateWakeCount {
+			requireRefusal(delayedContext{t.Context(), 4 * maxQueueTime})
+		}
+		require.Equal(t, attemptCount/queuedDivisor*sampledQueueTime, measureAttempts(), "after late timers")
 		time.Sleep(readLimitDuration)
-		require.Equal(t, attemptCount*maxQueueTime, measureAttempts(), "readLimitDuration after the late timer")
+		require.Equal(t, attemptCount*maxQueueTime, measureAttempts(), "readLimitDuration after the late timers")
+	})
+}
+
+// Bug 8580.
+func TestRefusalsStayRetryableAfterIsolatedStallsOfTheClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, stallCount, workerCount = time.Hour, 8, 64
+		l := &readLimiter{timeout: timeout, callerTimeout: timeout, limit: minReadLimit, waitingCount: minReadLimit}
+		for stallIndex := range stallCount {
+			for range workerCount {
+				l.endTime, l.admissionTime = time.Now().Add(readLimitDuration), time.Now() // The limit is full, and no probe is due.
+				_, err := l.acquirePermit(delayedContext{t.Context(), 2 * maxQueueTime}, timeout)
+				var refusal *StatusError
+				require.ErrorAs(t, err, &refusal)
+				require.False(t, refusal.isFinal, "stallIndex=%d", stallIndex)
+			}
+			time.Sleep(readLimitDuration)
+		}
 	})
 }

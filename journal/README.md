@@ -187,6 +187,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Follow-up of the design review of d74b435e](reviews/design-review-follow-up.md)
 - [The upload pacer](reviews/upload-pacer.md)
 - [Late requests, tickets and early refusals (model-tested)](reviews/late-requests.md)
+- [Padded syncs, closed clients and the client's refusals (model-tested)](reviews/padded-syncs-and-client-refusals.md)
 - [The controller's fixes, late sources and readiness (model-tested)](reviews/controller-fixes.md)
 - [The proxy files and the answers of the commands (model-tested)](reviews/proxy-files-and-commands.md)
 - [The browser's failover, manifest loads and the decoder's limit (model-tested)](reviews/browser-failover-and-manifest-loads.md)

@@ -6,7 +6,7 @@
 - **Fix.** While queued reads wake late, three of four excess reads are refused at once, the fourth waits for 100 ms, and no refusal is retried. Their errors are formatted only on request.
   A program whose reads need 45% of its core now recovers in 9 to 15 s. [overload.md](../design/overload.md#a-client-that-is-short-of-cores) has the attempts.
 - **Test.** `TestExcessReadsSkipTheQueueOnlyWhileCoresAreShort`.
-- **Cost.** For 2 s after a late wake-up, a limited client fails excess reads that its own retries might have completed.
+- **Cost.** For 2 s after many late wake-ups ([bug 8580](bug-8580-one-stall-makes-refusals-final.md)), a limited client fails excess reads that its own retries might have completed.
 - **Open.** With a quarter more reads, 82% still failed 17 s after the pause. The program's own contexts, timers and goroutines for 27 attempts approach the cost of a read.
   A queue that bounds the first burst was not built: it would have to leave distant clients with short deadlines alone.
 - **Expected failure.** `TestClientThatIsShortOfCoresRecoversFromAPause`, in which every attempt costs the caller a ninth of a read.
