@@ -16,7 +16,7 @@ A test of the fixes of bugs 6320, 8440, 8441, 8500, 8501 and 8520 on the real pr
 | 8520 | Uncached private manifests without access, deleted ones with a cached stripe, blobs that are no manifest | Refused at a gateway and an edge |
 | 8520 | A site is deleted during its first download | The download ended, at the edge after 26 s. By the code, a cached manifest's check fetches nothing more than before |
 | 6320 | 400 runs of `gimbal get`, 64 at a time on one core, while the gateways pause | None failed. Reads without a deadline are never limited |
-| 8440 | Its script | Passed |
+| 8440, 8500, 8501 | Their scripts | Passed |
 | 8441 | Its script | Passed, with 4 new epochs |
 
 ## The limit of bug 8441's script
@@ -27,4 +27,4 @@ The script does not show that the delays keep growing; the unit test does. The a
 
 ## Not tested
 
-Closed uploads behind a standing queue of the pacer, and lossy links with a long round trip.
+Lossy links with a long round trip, and mixed versions while the pacer has a standing queue.
