@@ -40,7 +40,13 @@ func (p *pendingWrite) startRenewal() {
 
 // getOptions returns the options of step 1.
 func (p *pendingWrite) getOptions() []client.Option {
-	return []client.Option{client.WithReference(p.object.Reference), client.WithVisibility(client.Private)}
+	return []client.Option{
+		client.WithReference(p.object.Reference), client.WithVisibility(client.Private),
+		// A write that arrives after its timeout must not revive the reference that this timeout has deleted.
+		client.WithReservationCheck(func(ctx context.Context) error {
+			return p.catalog.RequirePendingWrite(ctx, p.object.Reference, len(p.blobIDs))
+		}),
+	}
 }
 
 func (p *pendingWrite) getReference(id client.ID) catalog.Reference {

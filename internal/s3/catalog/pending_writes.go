@@ -22,6 +22,15 @@ func (c *Catalog) RenewPendingWrite(ctx context.Context, name string) error {
 	return c.runStatement(ctx, "UPDATE pending_writes SET due_at = $2 WHERE reference = $1", name, c.GetLatestTime().Add(PendingWriteTimeout))
 }
 
+// RequirePendingWrite returns ErrWriteExpired unless the write whose retention reference is called name still has blobCount records.
+func (c *Catalog) RequirePendingWrite(ctx context.Context, name string, blobCount int) error {
+	rowCount, err := c.countRows(ctx, "SELECT count(*) FROM pending_writes WHERE reference = $1", name)
+	if err == nil && rowCount < int64(blobCount) {
+		return ErrWriteExpired
+	}
+	return err
+}
+
 const deletePendingWrite = "DELETE FROM pending_writes WHERE reference = $1 AND blob_id = $2"
 
 // DiscardWrite makes the reference of a failed write of key due, unless the write has committed. It does so also after the write
