@@ -192,3 +192,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The proxy files and the answers of the commands (model-tested)](reviews/proxy-files-and-commands.md)
 - [The browser's failover, manifest loads and the decoder's limit (model-tested)](reviews/browser-failover-and-manifest-loads.md)
 - [Idle S3 catalogs and the parts of ended uploads (model-tested)](reviews/s3-idle-catalogs-and-parts.md)
+- [S3's former primaries, late writes and parallel tools (model-tested)](reviews/s3-former-primaries-and-late-writes.md)

@@ -6,4 +6,4 @@
 - **Fix:** A failed write queues its reference unless the key's row names it.
 - **Test:** `TestFailedWriteQueuesItsReferenceAgainAfterItsTimeout`.
 - **Cost:** One more query for a failed write.
-- **Not covered:** Only `prune` finds such a reference if its instance then also crashes or loses the catalog, or if the write ends between the first deletion and the removal of that garbage row.
+- **Remainder:** Only `prune` found such a reference if its instance then also crashed, which is [bug 8560](bug-8560-s3-late-write-survives-a-crash.md).

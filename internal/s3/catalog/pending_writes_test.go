@@ -47,3 +47,18 @@ func TestFailedWriteQueuesItsReferenceAgainAfterItsTimeout(t *testing.T) {
 		require.Equal(t, []string{reference.Name}, f.claimNames(t))
 	})
 }
+
+// Bug 8560.
+func TestWriteIsPendingUntilOneOfItsBlobsTimesOut(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f fixture) {
+		upload := f.beginUpload(t, "key")
+		first := Reference{upload.Reference, upload.BlobID, f.bucket.Owner}
+		second := first
+		second.BlobID[0]++
+		require.NoError(t, f.BeginWrite(t.Context(), first))
+		require.NoError(t, f.BeginWrite(t.Context(), second))
+		require.NoError(t, f.RequirePendingWrite(t.Context(), first.Name, 2))
+		require.NoError(t, f.DiscardTimedOutWrite(t.Context(), second))
+		require.ErrorIs(t, f.RequirePendingWrite(t.Context(), first.Name, 2), ErrWriteExpired)
+	})
+}
