@@ -3,7 +3,15 @@
 - **Found by** a tester, at 0699451f, with `hunt-core-slow-only-source-misses-deadline`.
 - **Symptom.** The replaced node has an uplink of 5 Mbit/s. With `--slow-source-timeout 30s`, or a deadline of 60 s, 69 of 180 MB had arrived after 122 s. A rebuild takes 5 s.
 - **Cause.** A source was slow only in comparison with other sources or with the receiver's own uplink. An only source has no others, and the uplink of a standby node has never been full.
-- **Fix.** A late source that fills its reported uplink is bypassed as a trial. The trial ends for good once copies and repairs together have restored less than two thirds of that link's rate, as when the receiver's link is no faster.
-  The script's handovers now take 15 to 20 s (four runs). A first version ended the trial when the copy alone slowed down. That failed one run of three, probably because the repair also reads from the slow source.
-- **Cost.** With equal links, a late handover loses some time to the trial. That case was not run on real links. A source whose uplink is mostly taken by reads or other receivers is still not bypassed.
-- **Test.** `TestLateOnlySourceThatFillsItsLinkIsBypassedWhileThatGains`.
+- **Fix.** A late source that has filled its reported uplink gets a trial: one repair at a time, for about 4 s. It is bypassed if a repair restores bytes twice as fast as that link.
+  Once a trial has begun, only its result counts. The script's handovers take 10 to 15 s (three runs).
+- **Cost.** With equal links, a late lean handover takes 101 to 103 s instead of 96 (five runs of `check-control-equal-links-handover`), and 109 s with 16 shards (one).
+  A source that loses its trial is not bypassed if it slows down later, unless it stalls. One whose uplink is mostly taken by reads or other receivers gets no trial.
+- **Test.** `TestLateOnlySourceThatFillsItsLinkIsBypassedIfATrialIsFaster`.
+
+| Failed version | Result |
+|---|---|
+| Bypass until the copy alone slows down | The script failed one run of three, probably because the repair also reads from the slow source. |
+| Bypass while copies and taken pairs together keep two thirds of the link's rate | A tester measured 181 and 311 s on equal links. Pairs counted when they were taken, and every free repair took some. |
+| One trial at a time, beside the usual rules | 222 s on equal links. The trial starves the copy, so the source seems slow, and more repairs follow. |
+| The same, without rate windows during the trial | Still slow in some runs. A trace showed that the source's reported link rate falls too. |

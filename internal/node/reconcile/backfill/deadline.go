@@ -22,12 +22,12 @@ func missesDeadline(remainingSize, bytesPerSecond float64, elapsed, allowed time
 		remainingSize > bytesPerSecond*(targetTimeShare*allowed.Seconds()-elapsed.Seconds())
 }
 
-// findLateSources sets isLate of each slow source, once in a rateWindow. A repair reads from 2f + 1 nodes, whose reads
+// findLateSources sets isLate of each source that is slow or has filled its link, once in a rateWindow. A repair reads from 2f + 1 nodes, whose reads
 // then all wait behind it, so it replaces a copy only when the copy would take too long. The caller holds b.mutex.
 func (b *Backfiller) findLateSources(current *assignment.Roles) {
 	var slowSources []*source
 	for _, from := range b.queue.sources {
-		if from.isSlow() || from.fillsLink {
+		if from.isSlow() || from.saturatedRate > 0 {
 			slowSources = append(slowSources, from)
 		}
 	}

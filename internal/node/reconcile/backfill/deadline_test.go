@@ -17,26 +17,32 @@ func TestSourceMissesTheDeadlineByItsRemainingTime(t *testing.T) {
 	require.False(t, missesDeadline(0, rate, 2*time.Hour, time.Hour), "only copies for the next epoch remain")
 }
 
-func TestLateOnlySourceThatFillsItsLinkIsBypassedWhileThatGains(t *testing.T) {
+func TestLateOnlySourceThatFillsItsLinkIsBypassedIfATrialIsFaster(t *testing.T) {
 	const linkRate = 600_000
-	for _, ownRate := range []int{0, linkRate} {
+	for _, test := range []struct {
+		ownRate, repairRate, expectedTrialCount int
+		isBypassed                              bool
+	}{{0, 10 * linkRate, 1, true}, {0, linkRate, int(maxTrialTime / time.Second), false}, {linkRate, 10 * linkRate, 0, false}} {
 		queue := newPairQueue()
-		from, running := startStream(queue, 20<<20, stateUntried)
+		queue.awaitsSlowLinks = true
+		from, running := startStream(queue, 20<<20, make([]pairState, 20)...)
 		queue.takeCall(t.Context(), from, running, time.Now())
-		shouldBypassAfterWindow := func(bytesPerSecond int64) bool {
-			queue.setLinkRates(from, linkRate, ownRate)
-			from.receivedBytes.Add(bytesPerSecond * int64(rateWindow/time.Second))
-			queue.measureRates(rateWindow)
-			return from.shouldBypass()
-		}
-		require.False(t, shouldBypassAfterWindow(linkRate*8/10), "in time")
+		queue.setLinkRates(from, linkRate, test.ownRate)
+		from.receivedBytes.Add(linkRate * 8 / 10 * int64(rateWindow/time.Second))
+		queue.measureRates(rateWindow)
+		require.Empty(t, queue.takeRepairBatch(), "in time")
+
 		from.isLate = true
-		require.Equal(t, ownRate == 0, shouldBypassAfterWindow(linkRate*8/10), "late, with ownRate=%d", ownRate)
-		from.bypassGain += linkRate
-		require.Equal(t, ownRate == 0, shouldBypassAfterWindow(linkRate/3), "the repairs make up for the slower copy")
-		require.False(t, shouldBypassAfterWindow(linkRate/3), "they no longer do")
-		for range 10 {
-			require.False(t, shouldBypassAfterWindow(linkRate*8/10), "after the repairs")
+		queue.setLinkRates(from, 0, test.ownRate) // A trial can leave the source's uplink idle.
+		trialCount := 0
+		for ; !from.shouldBypass() && len(queue.takeRepairBatch()) > 0; trialCount++ {
+			require.Empty(t, queue.takeRepairBatch(), "beside a trial")
+			queue.measureRates(rateWindow)
+			require.True(t, from.isSlow(), "the trial has taken the whole downlink")
+			queue.repairCount--
+			queue.recordTrial(test.repairRate, time.Second)
 		}
+		require.Equal(t, test.expectedTrialCount, trialCount, "%+v", test)
+		require.Equal(t, test.isBypassed, from.shouldBypass(), "%+v", test)
 	}
 }

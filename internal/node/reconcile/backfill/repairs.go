@@ -176,7 +176,14 @@ func (b *Backfiller) runRepair(ctx context.Context, batch []queuedGroup, isCharg
 	var ended []*missingPair
 	b.mutex.Lock()
 	if b.queue.repairCount--; hasSlowSource && len(needed) > 0 {
+		restoredSize := 0
+		for index, queued := range batch {
+			if groups[index].Err == nil {
+				restoredSize += repair.GetGroupSize(queued.pair.layout, queued.index)
+			}
+		}
 		b.queue.adaptSlowBatchLength(time.Since(startedAt))
+		b.queue.recordTrial(restoredSize, time.Since(startedAt))
 	}
 	if slices.ContainsFunc(needed, func(group *repair.Group) bool { return !errors.Is(group.Err, repair.ErrClaimed) }) {
 		b.queue.repairDueAt = time.Now().Add(maxRepairPause)

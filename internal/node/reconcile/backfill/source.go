@@ -44,6 +44,9 @@ const (
 	maxSilentShare = 0.5
 	// A source fills its uplink if it delivers minLinkShare of the rate that it reports.
 	minLinkShare = 2.0 / 3
+	// A late source is outpaced if a repair is minTrialRatio times as fast as its full link. Such trials run one at a time, for maxTrialTime.
+	minTrialRatio = 2
+	maxTrialTime  = 2 * rateWindow
 	// busyTimeoutRatio extends the timeout of a silent source while repairs keep this node busy.
 	busyTimeoutRatio = 10
 )
@@ -79,12 +82,12 @@ type source struct {
 	// hasSlowedLink does until the source reports slowLinkRatio times slowedLinkRate, its rate when it became slow.
 	wasSlow, hasSlowedLink bool
 	slowedLinkRate         int
-	// uncomparedLinkRate is the source's uplink rate while that of this node is unknown, and otherwise 0. If the source fills that
-	// link, only a repair shows whether this node's is faster. bypassGain is the bytes by which copies and repairs together have
-	// exceeded minLinkShare of the link since the source became late. Once it is negative, fillsLink stays false.
-	uncomparedLinkRate int
-	fillsLink          bool
-	bypassGain         float64
+	// uncomparedLinkRate is the source's uplink rate while that of this node is unknown, and otherwise 0. saturatedRate is its
+	// highest delivered rate in a window that filled such a link, or 0. If the source is late, only a trial shows whether repairs
+	// are faster. trialTime is the duration of those so far.
+	uncomparedLinkRate, saturatedRate int
+	trialTime                         time.Duration
+	hasTrialBegun, isOutpaced         bool
 	// meanRate is a moving average of the windows, in bytes per second.
 	meanRate float64
 	// isLate means that the source would not deliver its pairs in time; see findLateSources.
@@ -234,22 +237,14 @@ func (q *pairQueue) measureRates(elapsed time.Duration) {
 		from.hasSlowRate = rate <= int(q.usualRate)/slowRateRatio ||
 			len(q.sources) == 1 && from.silentTime.Seconds() > maxSilentShare*from.windowTime.Seconds()
 		from.wasSlow = from.wasSlow || from.hasSlowRate
-		from.updateFillsLink()
+		if from.uncomparedLinkRate > 0 && float64(rate) >= minLinkShare*float64(from.uncomparedLinkRate) {
+			from.saturatedRate = max(from.saturatedRate, rate)
+		}
 		from.meanRate = ewma.UpdateMean(cmp.Or(from.meanRate, float64(rate)), float64(rate), 1.0/8)
 		if from.windowBytes, from.windowTime, from.silentTime = 0, 0, 0; rate > 0 {
 			q.usualRate.addSample(rate)
 		}
 	}
-}
-
-// updateFillsLink runs at the end of a window.
-func (s *source) updateFillsLink() {
-	gain := float64(s.windowBytes) - minLinkShare*float64(s.uncomparedLinkRate)*s.windowTime.Seconds()
-	if s.isLate && s.fillsLink {
-		s.bypassGain += gain
-		gain = s.bypassGain
-	}
-	s.fillsLink = s.uncomparedLinkRate > 0 && gain >= 0 && s.bypassGain >= 0
 }
 
 func (s *source) getLargestCallSize() (size int) {
@@ -262,7 +257,24 @@ func (s *source) getLargestCallSize() (size int) {
 func (s *source) isSlow() bool { return s.hasSlowRate || s.hasSlowLink }
 
 // shouldBypass reports whether repair should take over pairs of s. If all sources are late, the cause is elsewhere.
-func (s *source) shouldBypass() bool { return s.isLate && (s.isSlow() || s.fillsLink) }
+// After a trial has begun, only its result counts: it can take the whole downlink, which makes the source seem slow.
+func (s *source) shouldBypass() bool {
+	return s.isLate && (s.isOutpaced || s.isSlow() && !s.hasTrialBegun)
+}
+
+func (s *source) needsTrial() bool {
+	return s.isLate && s.saturatedRate > 0 && s.trialTime < maxTrialTime
+}
+
+// recordTrial takes a repair that has restored size bytes in place of a copy.
+func (q *pairQueue) recordTrial(size int, duration time.Duration) {
+	for _, from := range q.sources {
+		if from.hasTrialBegun && from.needsTrial() {
+			from.trialTime += duration
+			from.isOutpaced = from.isOutpaced || float64(size) > minTrialRatio*float64(from.saturatedRate)*duration.Seconds()
+		}
+	}
+}
 
 func isAnyPair(*missingPair) bool { return true }
 
@@ -284,11 +296,15 @@ func (s *source) findUnrequestedStream(matches func(*missingPair) bool) *stream 
 }
 
 // takeSlowPairs removes and returns unrequested pairs of one slot, until their first groups fill a batch. They are
-// any pairs of a slow and late source, or those with symbols of a source whose link is slow.
+// any pairs of a slow and late source or of a trial, or those with symbols of a source whose link is slow.
 func (q *pairQueue) takeSlowPairs() (pairs []*missingPair) {
 	for _, from := range q.sources {
 		matches := isAnyPair
-		if !from.shouldBypass() {
+		switch {
+		case from.shouldBypass():
+		case from.needsTrial() && q.repairCount == 0:
+			from.hasTrialBegun = true
+		default:
 			if matches = q.hasSymbols; !from.hasSlowedLink || q.awaitsSlowLinks {
 				continue
 			}
@@ -301,9 +317,6 @@ func (q *pairQueue) takeSlowPairs() (pairs []*missingPair) {
 			isTaken := size < maxRepairBatchSize && len(pairs) < q.slowBatchLength && matches(pair)
 			if isTaken {
 				pair.hasSlowSource = true
-				if from.fillsLink {
-					from.bypassGain += float64(pair.layout.GetGroupCount() * repair.GetGroupSize(pair.layout, 0))
-				}
 				pairs, size = append(pairs, pair), size+repair.GetGroupSize(pair.layout, 0)
 			}
 			return isTaken
