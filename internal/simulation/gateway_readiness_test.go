@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,20 +12,33 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-// A path that loses large packets stalls every connection but that of the rounds, which carries only small messages (bug 8336).
+// stallReadConnections imitates a path that loses large packets. It stalls every connection from gatewayIDs to three nodes but
+// that of the rounds, which carries only small messages (bug 8336).
+func (s script) stallReadConnections(gatewayIDs ...string) {
+	s.waitForStatus("/readyz", http.StatusOK)
+	s.setFilter(func(m message, replaced <-chan struct{}) bool {
+		var header wire.CommitteeExchange
+		isRound := m.method == wire.MethodExchangeCommittee && codec.Unmarshal(m.header, &header) == nil && header.PolicyVersion != nil
+		if slices.Contains(gatewayIDs, m.from) && m.isTo("ABC") && !isRound {
+			<-replaced
+		}
+		return true
+	})
+}
+
 func TestGatewayWhoseReadConnectionsStallIsNotReady(t *testing.T) {
 	runScript(t, func(t *testing.T, s script) {
-		s.waitForStatus("/readyz", http.StatusOK)
-		s.setFilter(func(m message, replaced <-chan struct{}) bool {
-			var header wire.CommitteeExchange
-			isRound := m.method == wire.MethodExchangeCommittee && codec.Unmarshal(m.header, &header) == nil && header.PolicyVersion != nil
-			if m.from == "g1" && m.isTo("ABC") && !isRound {
-				<-replaced
-			}
-			return true
-		})
+		s.stallReadConnections("g1")
 		require.Equal(t, []int{http.StatusOK, http.StatusServiceUnavailable}, s.sampleStatuses("/readyz", "", time.Minute))
 		s.clearFilter()
 		s.waitForStatus("/readyz", http.StatusOK)
+	})
+}
+
+func TestGatewaysWhoseReadConnectionsAllStallStayReady(t *testing.T) {
+	runScript(t, func(t *testing.T, s script) {
+		s.stallReadConnections("g0", "g1")
+		require.Equal(t, []int{http.StatusOK}, s.sampleStatuses("/readyz", "", time.Minute))
+		s.clearFilter()
 	})
 }

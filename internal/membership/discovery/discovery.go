@@ -57,6 +57,8 @@ type Monitor struct {
 	config Config
 	// reachesShards is the result of the latest round, and isRoutable the verdict that follows from all rounds.
 	reachesShards, isRoutable atomic.Bool
+	// failsProbes means that the owners of all but f shards of checkpointPartition have failed their latest probe.
+	failsProbes atomic.Bool
 
 	firstRoundEnded chan struct{}
 
@@ -112,7 +114,7 @@ func (m *Monitor) WrapHandler(next rpc.Handler) rpc.Handler {
 			}
 			return next(ctx, call)
 		}
-		return wire.ServeExchange(m.config.Agent, call, wire.CommitteeExchange{ReachesShards: m.reachesShards.Load()})
+		return wire.ServeExchange(m.config.Agent, call, wire.CommitteeExchange{ReachesShards: m.reachesShards.Load() && !m.failsProbes.Load()})
 	}
 }
 
@@ -173,12 +175,10 @@ func (m *Monitor) runRound(ctx context.Context) (isIncomplete bool) {
 	}
 	threshold := current.Params.GetDecodeThreshold()
 	m.lacksWitnesses = votes.currentCount+votes.newerCount < threshold
-	isReachedByPeer := slices.ContainsFunc(replies, func(reply versionReply) bool {
-		return reply.target.Role == identity.RoleGateway && reply.reachesShards
-	})
+	isReachedByPeer := slices.ContainsFunc(replies, isFromWorkingGateway)
 	// A gateway that has reached nobody since its start has no cache to serve, even if the whole cluster is down.
 	isUnconfirmed := !m.hasReachedShards && !agent.HasControllerContact()
-	m.recordReachability(votes.reachedCount >= threshold, m.passesProbes(current),
+	m.recordReachability(votes.reachedCount >= threshold, !m.failsProbesAlone(ctx, current),
 		isUnconfirmed || votes.rejectedCount >= threshold || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
 	return m.lacksQuorum && !lackedQuorum
 }
@@ -186,7 +186,7 @@ func (m *Monitor) runRound(ctx context.Context) (isIncomplete bool) {
 // selectTargets returns the witnesses. Without their quorum and a controller, it adds the seeds, and samples of the
 // gateways and of the other nodes. Without f + 1 witness shards it adds all nodes, since the policy then needs another partition.
 func (m *Monitor) selectTargets(current *committee.Committee) []rpc.Target {
-	var seeds, witnesses, nodes, gateways []rpc.Target
+	var seeds, witnesses, nodes []rpc.Target
 	for _, address := range m.config.SeedAddresses {
 		seeds = append(seeds, rpc.Target{Role: identity.RoleNode, Address: address})
 	}
@@ -208,10 +208,18 @@ func (m *Monitor) selectTargets(current *committee.Committee) []rpc.Target {
 	if !m.lacksWitnesses {
 		nodes = m.sampleTargets(nodes)
 	}
-	for id, address := range agent.GetView().RoutingState.FillAddresses {
+	return slices.Concat(witnesses, seeds, nodes, m.sampleGateways())
+}
+
+func (m *Monitor) sampleGateways() (gateways []rpc.Target) {
+	for id, address := range m.config.Agent.GetView().RoutingState.FillAddresses {
 		gateways = append(gateways, rpc.Target{Role: identity.RoleGateway, ID: id, Address: address})
 	}
-	return slices.Concat(witnesses, seeds, nodes, m.sampleTargets(gateways))
+	return m.sampleTargets(gateways)
+}
+
+func isFromWorkingGateway(reply versionReply) bool {
+	return reply.target.Role == identity.RoleGateway && reply.reachesShards
 }
 
 func (m *Monitor) sampleTargets(targets []rpc.Target) []rpc.Target {
@@ -230,14 +238,16 @@ func areShardsUp(view *membership.View) bool {
 	return upCount >= view.Committee.Params.GetDecodeThreshold()
 }
 
-// passesProbes reports whether the owners of f + 1 shards of checkpointPartition have not failed their latest probe. Probes share the
-// connections of reads, so they also fail on a path that loses only large packets, which the rounds never send.
-func (m *Monitor) passesProbes(current *committee.Committee) bool {
+// failsProbesAlone updates m.failsProbes, and reports whether another gateway does better. Probes share the connections of reads,
+// so they also fail on a path that loses only large packets, which the rounds never send.
+func (m *Monitor) failsProbesAlone(ctx context.Context, current *committee.Committee) bool {
 	shardCount := current.Params.ShardCount
 	for _, node := range m.config.Agent.ListUnreachableNodes() {
 		shardCount -= current.GetOwnedShards(node, checkpointPartition).Count()
 	}
-	return shardCount >= current.Params.GetDecodeThreshold()
+	m.failsProbes.Store(shardCount < current.Params.GetDecodeThreshold())
+	// Without the shards, the round has taken its whole timeout, and its own result suffices.
+	return m.failsProbes.Load() && !m.lacksWitnesses && slices.ContainsFunc(m.queryVersions(ctx, m.sampleGateways(), false), isFromWorkingGateway)
 }
 
 func (m *Monitor) recordReachability(isReached, passesProbes, isReportedUp bool) {
