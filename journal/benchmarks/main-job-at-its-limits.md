@@ -34,3 +34,6 @@ The gain was not divided among the changes. At a quarter of the size, on shared 
 An alternating comparison of `live`, `half-cores` and `gateways` lost all 18 runs to timeouts of 175 s or less, and a later run of `live` one of 280 s. The delayed paths of `live` and `half-cores` also carry the corpus,
 which takes 130 s to store, and each of their three runs starts about 20 s late. Allow 6 minutes for either, 3 for `gateways` and `busy-cores`, and 2 for `launch` and `uploads`.
 `half-cores` needs its control run for `recovery_seconds`.
+
+A comparison of `busy-cores` at 72f25335 and 5fcbe7e0 lost all six runs to a timeout of 180 s, with `duration=40s`, `corpus.size_mb=2000` and no read-back. So 3 minutes are too few for it.
+The effect of the admission fixes (bugs 7724 and 8240 to 8247) on the main job is not measured at full size.

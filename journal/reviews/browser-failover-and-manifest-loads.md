@@ -7,7 +7,7 @@ A model tested the fixes of bugs 8332, 8337, 8340 to 8344 and 8400 to 8405 at 92
 - [Bug 8520](../bugs/bug-8520-first-site-read-through-a-distant-edge.md), fixed: first reads of small sites got 503 through an edge at 200 ms.
 - A cost of bug 8340's fix: if each gateway has its own bottleneck with a queue of seconds, an upload delays its own probes. Four single uploads restarted one to three times, and all finished, in up to twice the time.
 - A cost of bug 8332's fix: an upgraded edge drops the private files of its disk cache twice, at its start and a minute later. Public files stay.
-- Not traced: with three of four nodes killed, 4 of 9 reads of an idle cluster got the code `overloaded` instead of `unavailable`. 72f25335 does the same.
+- [Bug 8338](../bugs/bug-8338-outage-is-called-an-overload.md): with three of four nodes killed, 4 of 9 reads of an idle cluster got the code `overloaded` instead of `unavailable`. 72f25335 does the same.
 
 ## Held
 

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/gateway/admission"
 	"github.com/vanterra/gimbal/internal/gateway/cache"
+	"github.com/vanterra/gimbal/internal/gateway/download"
 	"github.com/vanterra/gimbal/internal/gateway/liveness"
 	"github.com/vanterra/gimbal/internal/wire"
 )
@@ -117,6 +118,8 @@ type Reader struct {
 	handles                      []handle
 	writtenCount, requestedCount int
 	pacing                       pacingState
+	// followsUnavailableFetch means that the read has waited for an older fetch that too few shards answered. That wait is no overload.
+	followsUnavailableFetch bool
 }
 
 // NewReader returns a Reader, which the caller must close. The end of ctx fails the read.
@@ -416,7 +419,8 @@ func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 		}
 		if remaining <= 0 {
 			startTime := f.getStartTime()
-			if startTime.IsZero() || startTime.Sub(r.request.ArrivalTime) > admission.TargetDelay || !r.isOpen && r.hasStripe() {
+			isLate := startTime.Sub(r.request.ArrivalTime) > admission.TargetDelay && !r.followsUnavailableFetch
+			if startTime.IsZero() || isLate || !r.isOpen && r.hasStripe() {
 				return admission.ErrOverloaded
 			}
 			return ErrTimeout
@@ -446,6 +450,7 @@ func (r *Reader) waitForFetch(held handle, event <-chan struct{}) error {
 	case f.err == nil:
 		r.Trace.Admission, r.Trace.SourceName = max(f.startTime.Sub(r.request.ArrivalTime), 0), f.sourceName
 	case held.isJoined && r.isOlder(f) && time.Now().Before(r.getDeadline(time.Now())):
+		r.followsUnavailableFetch = errors.Is(f.err, download.ErrUnavailable)
 		return errNotApplicable
 	case held.isJoined && r.isOlder(f):
 		return ErrTimeout
