@@ -15,3 +15,10 @@
 | Bypass while copies and taken pairs together keep two thirds of the link's rate | A tester measured 181 and 311 s on equal links. Pairs counted when they were taken, and every free repair took some. |
 | One trial at a time, beside the usual rules | 222 s on equal links. The trial starves the copy, so the source seems slow, and more repairs follow. |
 | The same, without rate windows during the trial | Still slow in some runs. A trace showed that the source's reported link rate falls too. |
+
+## Open remainder
+
+- **Found by** a tester, at 3210f981, with `last-check-lost-trial-is-never-repeated`.
+- **Symptom.** The receiver's other connections share the source's 5 Mbit/s for the first 15 s. With `--slow-source-timeout 30s`, 43 of 181 MB had arrived after 81 s (two runs), against 10 s for all without that congestion.
+- **Cause.** `trialTime` and `hasTrialBegun` are never reset, so one lost trial is final.
+- **Not tried.** Repeating the trial with a backoff. There is no expected-failure test yet.
