@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
@@ -40,5 +41,20 @@ func TestGatewaysWhoseReadConnectionsAllStallStayReady(t *testing.T) {
 		s.stallReadConnections("g0", "g1")
 		require.Equal(t, []int{http.StatusOK}, s.sampleStatuses("/readyz", "", time.Minute))
 		s.clearFilter()
+	})
+}
+
+// A handshake needs large packets, so the gateway cannot open a connection to the other one.
+func TestGatewayThatAlsoLacksItsPeersIsNotReady(t *testing.T) {
+	knownbug.ExpectFailure(t, 8336)
+	runScript(t, func(t *testing.T, s script) {
+		s.stallReadConnections("g1")
+		stallNodes := s.filter.Load().apply
+		s.setFilter(func(m message, replaced <-chan struct{}) bool {
+			return (m.from != "g1" || m.to != "g0") && stallNodes(m, replaced)
+		})
+		statuses := s.sampleStatuses("/readyz", "", time.Minute)
+		s.clearFilter()
+		require.Equal(t, []int{http.StatusOK, http.StatusServiceUnavailable}, statuses)
 	})
 }

@@ -21,4 +21,6 @@
 - **Found by** a tester, at 3210f981, with `last-check-lost-trial-is-never-repeated`.
 - **Symptom.** The receiver's other connections share the source's 5 Mbit/s for the first 15 s. With `--slow-source-timeout 30s`, 43 of 181 MB had arrived after 81 s (two runs), against 10 s for all without that congestion.
 - **Cause.** `trialTime` and `hasTrialBegun` are never reset, so one lost trial is final.
-- **Not tried.** Repeating the trial with a backoff. There is no expected-failure test yet.
+- **Not tried.** Repeating the trial with a backoff.
+
+The expected failure of the lost trial is `TestLateSourceGetsAnotherTrialAfterCongestion`.

@@ -12,4 +12,5 @@
 - **Found by** a tester, at 3210f981, with `last-check-host-without-large-packets-stays-ready`.
 - **Symptom.** If the path to the other gateway also loses large packets, as with a wrong MTU on the host, `/readyz` stays 200 (two runs of 60 s). At 8cb62a6f, before the condition on another gateway, it failed after 27 s.
 - **Cause,** from the code and not traced. `failsProbesAlone` needs that gateway's reply on a connection that is first opened during the fault, and the TLS handshake needs large packets.
-- **Not tried.** Opening that connection in healthy rounds, or using the controller's reports of the other gateways. There is no expected-failure test yet.
+- **Not tried.** Opening that connection in healthy rounds, or using the controller's reports of the other gateways.
+- **Expected failure.** `TestGatewayThatAlsoLacksItsPeersIsNotReady`, which refuses the calls to the peer instead of losing its packets.

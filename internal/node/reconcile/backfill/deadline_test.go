@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestSourceMissesTheDeadlineByItsRemainingTime(t *testing.T) {
@@ -45,4 +47,28 @@ func TestLateOnlySourceThatFillsItsLinkIsBypassedIfATrialIsFaster(t *testing.T) 
 		require.Equal(t, test.expectedTrialCount, trialCount, "%+v", test)
 		require.Equal(t, test.isBypassed, from.shouldBypass(), "%+v", test)
 	}
+}
+
+func TestLateSourceGetsAnotherTrialAfterCongestion(t *testing.T) {
+	knownbug.ExpectFailure(t, 8334)
+	const linkRate = 600_000
+	queue := newPairQueue()
+	queue.awaitsSlowLinks = true
+	from, running := startStream(queue, 20<<20, make([]pairState, 20)...)
+	queue.takeCall(t.Context(), from, running, time.Now())
+	deliverAtLinkRate := func(duration time.Duration) {
+		for range duration / rateWindow {
+			queue.setLinkRates(from, linkRate, 0)
+			from.receivedBytes.Add(linkRate * int64(rateWindow/time.Second))
+			queue.measureRates(rateWindow)
+		}
+	}
+	deliverAtLinkRate(rateWindow)
+	from.isLate = true
+	require.NotEmpty(t, queue.takeRepairBatch())
+	queue.repairCount--
+	queue.recordTrial(linkRate, maxTrialTime)
+
+	deliverAtLinkRate(10 * time.Minute)
+	require.NotEmpty(t, queue.takeRepairBatch(), "another trial")
 }
