@@ -42,7 +42,7 @@ type ListedReference struct {
 	Visibility Visibility `json:"visibility"`
 	// ExpiresAt is nil if the reference never expires.
 	ExpiresAt *time.Time `json:"expires_at"`
-	// IsLive is false if some nodes have a deletion of the reference, and others do not yet.
+	// IsLive is false if some nodes have a deletion of the reference, and others do not yet, or if it has just expired.
 	IsLive bool `json:"is_live"`
 }
 

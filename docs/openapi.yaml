@@ -384,7 +384,7 @@ paths:
                         reference: {type: string}
                         visibility: {$ref: "#/components/schemas/Visibility"}
                         expires_at: {type: string, format: date-time, nullable: true}
-                        is_live: {type: boolean, description: False if only some of the nodes have its deletion.}
+                        is_live: {type: boolean, description: False if only some of the nodes have its deletion or it has just expired.}
         "400": *error
         "401": *error
         "403": *error

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
+	"github.com/vanterra/gimbal/internal/wire"
 )
 
 // A page ends with the partition in which it reaches one of these limits.
@@ -43,15 +44,15 @@ type referencePage struct {
 	NextCursor string            `json:"next_cursor,omitempty"`
 }
 
-func (p *referencePage) addReference(record blob.Record, isDeleted bool) {
+func (p *referencePage) addReference(record blob.Record, hasEnded bool) {
 	p.References = append(p.References, listedReference{
 		BlobID: record.ID, Size: record.Size, Owner: record.Reference.Owner, Reference: record.Reference.Name,
-		Visibility: record.GetRank().GetKind().String(), ExpiresAt: record.GetExpiryTime(), IsLive: !isDeleted,
+		Visibility: record.GetRank().GetKind().String(), ExpiresAt: record.GetExpiryTime(), IsLive: !hasEnded,
 	})
 }
 
 // handleListBlobReferences lists every owner's references to one blob, also to a blocked one. It omits a reference only
-// if that has expired by every clock.
+// if that has expired by the lower bound of the time, so that a takedown misses none.
 func (g *Gateway) handleListBlobReferences(w *responseWriter, r *http.Request) error {
 	id, err := parseBlobID(r)
 	if err != nil {
@@ -62,9 +63,11 @@ func (g *Gateway) handleListBlobReferences(w *responseWriter, r *http.Request) e
 		return errNoCommittee
 	}
 	page := referencePage{References: []listedReference{}}
+	earliest, latest := g.config.GetTimeBounds()
+	knowsTime := latest.Sub(earliest) <= wire.MaxClockSpread
 	err = g.config.ListBlobReferences(r.Context(), current, id, func(record blob.Record, isDeleted bool) {
-		if !record.IsExpired(g.config.GetEarliestTime()) {
-			page.addReference(record, isDeleted)
+		if !record.IsExpired(earliest) {
+			page.addReference(record, isDeleted || knowsTime && record.IsExpired(latest))
 		}
 	})
 	if err != nil && current.GetFormat() < committee.AccessFormat {
