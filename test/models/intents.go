@@ -62,6 +62,7 @@ const (
 	TombstoneEndsIntent      Variant = "uncertified tombstone ends the intent"
 	NoSettlementDelay        Variant = "no settlement delay"
 	AnyCertificateSettles    Variant = "any higher certificate settles"
+	HigherRankSettlesAtOnce  Variant = "a higher rank settles at once"
 	HandoverDropsIntents     Variant = "handover drops intents"
 	LateIntentCounts         Variant = "late intent counts"
 	SmallIntentQuorum        Variant = "intent on f + 1 shards"
@@ -176,7 +177,7 @@ func (m IntentModel) isSettled(s *IntentState, intent record) bool {
 			if hasDelayEnded || certified.getRank() == s.deletionRank || m.Variant == NoSettlementDelay {
 				return true
 			}
-		case certified.getExpiry() >= intent.getExpiry(),
+		case certified.getExpiry() >= intent.getExpiry(), m.Variant == HigherRankSettlesAtOnce,
 			hasDelayEnded && (m.Variant == AnyCertificateSettles || m.Variant == ResolverCopiesRecord):
 			return true
 		}

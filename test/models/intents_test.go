@@ -72,6 +72,7 @@ func TestIntentRules(t *testing.T) {
 		{variant: ResolverCopiesRecord, roles: "WR", maxRank: 2, expectedViolation: Revival},
 		{variant: TombstoneEndsIntent, roles: "WR", maxRank: 2, expectedViolation: Revival},
 		{variant: NoSettlementDelay, roles: "WR", maxRank: 2, expectedViolation: Revival},
+		{variant: HigherRankSettlesAtOnce, roles: "WP", maxRank: 2, expectedViolation: Revival},
 		{variant: HandoverDropsIntents, roles: "WR", expectedViolation: Revival},
 		{variant: LateIntentCounts, roles: "WR", expectedViolation: Revival},
 		{variant: SmallIntentQuorum, roles: "WR", expectedViolation: Revival},
