@@ -17,3 +17,14 @@
 
 - **Not covered** by the reservations of [7304](bug-7304-private-upload-revives-a-hidden-public-record.md), which become old together with the record.
 - **Test.** `TestFirstUploadEndsTheLeaseOfAFailedUploadThatIsOld` is an expected failure.
+
+## A second review
+
+It looked for a place for the hint that needs no format, by reasoning only. The conclusion stands.
+
+| Attempt | Why it fails |
+|---|---|
+| The index that removes the record lists the blob as revoked | One honest shard lists it, and a gateway polls only `f + 1`. The list is also in memory, and is rebuilt from the index, which no longer has the record. |
+| The hint is in memory | It shortens no schedule for good: one restart of that node restores the bug. A restart that counts as a hint for every blob is the rejected hint per partition. |
+| The hint is a reservation | Only a gateway can sign one. |
+| The record stays as an undecided one | The node then abstains from its reads, so a blob that was deleted in a disk's absence gets 503 while another node is down. |

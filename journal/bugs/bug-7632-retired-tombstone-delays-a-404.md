@@ -11,3 +11,12 @@
 
   So a 404 is either not final, or deletes a saved blob. A fix needs more state: A would keep what a tombstone has replaced until a quorum has that. It changes the index's format, and was not built.
 - **Tests.** `TestPrivateBlobIsAbsentBesideAFailedDeletionOfARetiredKey`. `TestPrivateBlobOfAnEarlierEraIsAbsentBesideAFailedDeletionOfARetiredKey` is an expected failure.
+
+## A second review
+
+It is by reasoning only, and nothing was built.
+
+- **Signing the private record again, above the tombstone,** would be harmless in run 1 and make the 404 final in run 2. But a third run has the same votes: the deletion was certified on A, B and D, and D lies.
+  The new record would revive a deleted blob. So the proof stands.
+- **The format is needed only for restarts.** A could keep one bit in memory per tombstone: that it replaced a private record. Without the bit it would abstain, as now.
+  But a tombstone stays on one node until its key is retired only if that node is cut off or down, and one that was down has lost the bit. The bit would also add a rule to every 404, and no model in `test/models` has retired keys.

@@ -12,3 +12,11 @@
   - Counting its vote as an absence: it shows one visible record, and may hold another reference.
 - **Remedy, not built.** A new format would refuse that node, but only once it is active.
 - **Test.** `TestDeletedBlobIsAbsentBesideAnIndexThatMergesByRank` is an expected failure. It gives a gateway the votes of that state, and runs no older program.
+
+## A second review
+
+It is by reasoning only, and nothing was built.
+
+- **The 503 needs no format.** A node of d74b435e lets a gateway list its records. So the gateway could list those of the blob, drop the ones that a later record invalidates, and count the vote as an absence if none remains.
+- **That is code for older processes only,** since a current node replaces the lost record before it votes. It would also put a listing, without a vote's fence, behind a 404.
+- **It would not end the leak.** Such nodes with `f + 1` shards satisfy a read before the gateway sees the later record.
