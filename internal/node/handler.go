@@ -41,6 +41,7 @@ var methods = map[uint8]method{
 
 	wire.MethodCommitAtSource:     newMethod((*service).handleCommitAtSource, identity.RoleNode),
 	wire.MethodListUnacknowledged: newMethod((*service).handleListUnacknowledged, identity.RoleNode),
+	wire.MethodCheckEndedBlobs:    newMethod((*service).handleCheckEndedBlobs, identity.RoleNode),
 
 	wire.MethodReadCopy:        newMethod((*service).handleReadCopy, identity.RoleGateway),
 	wire.MethodStoreCopy:       newMethod((*service).handleStoreCopy, identity.RoleGateway),

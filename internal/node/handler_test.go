@@ -117,6 +117,7 @@ func newHandlerFixture(t require.TestingT) *handlerFixture {
 	addRequest(wire.MethodListHoldings, wire.HoldingsRequest{}, nil)
 	addRequest(wire.MethodVerifyPairs, wire.VerifyRequest{ID: id, Shards: committee.NewFullSet(4), EndGroup: 1}, nil)
 	addRequest(wire.MethodCommitAtSource, wire.CommitRequest{Epoch: epoch, Record: f.record}, nil)
+	addRequest(wire.MethodCheckEndedBlobs, wire.EndedBlobsRequest{IDs: []blob.ID{id}}, nil)
 	addRequest(wire.MethodImportPair, wire.ImportPairRequest{ID: id}, upload[:len(metadata.Bytes())+len(pairGroups[0][0])])
 	addRequest(wire.MethodImportRecords, wire.ImportRecordsRequest{Records: []blob.Record{f.record}, IsMerged: true}, nil)
 	addRequest(wire.MethodConfirm, wire.ConfirmRequest{Shard: 1, Items: []wire.ConfirmItem{{ID: id, Record: &f.record}}}, nil)
@@ -170,7 +171,7 @@ func TestEachMethodAdmitsOnlyItsRoles(t *testing.T) {
 		wire.MethodExchangeLeases: {gateway}, wire.MethodConfirmRecords: {gateway}, wire.MethodReportCopy: {gateway},
 		wire.MethodGetProgress: {node}, wire.MethodConfirm: {node}, wire.MethodCommitAtSource: {node}, wire.MethodCheckRecords: {node, admin, gateway},
 		wire.MethodListUnacknowledged: {node}, wire.MethodClaimRepair: {node}, wire.MethodStoreRebuilt: {node},
-		wire.MethodImportPair: {admin}, wire.MethodImportRecords: {admin},
+		wire.MethodImportPair: {admin}, wire.MethodImportRecords: {admin}, wire.MethodCheckEndedBlobs: {node},
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startNode(t)

@@ -53,21 +53,16 @@ func (s *service) checkFreshAuthority(partition int) error {
 	return nil
 }
 
-// classifyAbsentBlob answers for a blob without a live record. A tombstone ends only its own reference, and after a loss the
-// index may lack the others. Only a later deletion of all references covers those.
+// classifyAbsentBlob answers for a blob without a live record.
 func (s *service) classifyAbsentBlob(entry store.Entry) (wire.ImportPairReply, error) {
-	current := s.config.Agent.GetCommittee()
-	reply := wire.ImportPairReply{State: wire.PairUnknown, MayLackReferences: current.MayHaveHadLoss()}
 	if len(s.store.GetUndecidedRecords(entry.ID)) > 0 {
-		return reply, fmt.Errorf("blob %s has an undecided record of a retired writer key", entry.ID)
+		return wire.ImportPairReply{}, fmt.Errorf("blob %s has an undecided record of a retired writer key", entry.ID)
 	}
-	_, err := s.store.ScanBlobRecords(entry, nil, func(record blob.Record) bool {
-		if !record.IsReservation {
-			coversLostReferences := record.Reference == blob.AllReferences && record.Purpose == blob.PurposeNone && !current.MayHaveLost(&record)
-			reply.State, reply.MayLackReferences = wire.PairDeleted, reply.MayLackReferences && !coversLostReferences
-		}
-		return true
-	})
+	isDeleted, mayLackReferences, err := s.reconciler.Collector.ClassifyDeletion(s.config.Agent.GetCommittee(), entry)
+	reply := wire.ImportPairReply{State: wire.PairUnknown, MayLackReferences: mayLackReferences}
+	if isDeleted {
+		reply.State = wire.PairDeleted
+	}
 	return reply, err
 }
 

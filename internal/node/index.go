@@ -58,6 +58,21 @@ func (s *service) handleCheckRecords(_ context.Context, call *rpc.Call, request 
 	return sendReply(call, reply)
 }
 
+func (s *service) handleCheckEndedBlobs(ctx context.Context, call *rpc.Call, request *wire.EndedBlobsRequest) error {
+	if err := checkIndex("blob count", len(request.IDs), wire.MaxPageRecords+1); err != nil {
+		return err
+	}
+	digests, err := s.reconciler.Collector.FindEndedBlobs(ctx, request.IDs, s.reconciler.Syncer.ConfirmErasures)
+	if err != nil {
+		return err
+	}
+	reply := wire.EndedBlobsReply{Stamp: s.getStamp(), HasEnded: make([]bool, len(request.IDs))}
+	for index, id := range request.IDs {
+		_, reply.HasEnded[index] = digests[id]
+	}
+	return sendReply(call, reply)
+}
+
 func (s *service) handleGetProgress(ctx context.Context, call *rpc.Call, request *wire.PartitionsRequest) error {
 	if err := s.checkPartitions(request.Partitions); err != nil {
 		return err

@@ -175,6 +175,9 @@ func (n *nodeHost) inventReply(c *committee.Committee, lies uint32, call *rpc.Ca
 			settled[partition] = allShards
 		}
 		return wire.ProgressReply{Stamp: stamp, Attempted: settled}, nil
+	case isLie(lieFalseConfirm, wire.MethodCheckEndedBlobs):
+		request, _ := decodeIf[wire.EndedBlobsRequest](true, call.Header)
+		return wire.EndedBlobsReply{Stamp: stamp, HasEnded: slices.Repeat([]bool{true}, len(request.IDs))}, nil
 	case isLie(lieFalseConfirm, wire.MethodConfirm):
 		request, _ := decodeIf[wire.ConfirmRequest](true, call.Header)
 		return wire.ConfirmReply{Stamp: stamp, IsReleasable: slices.Repeat([]bool{true}, len(request.Items))}, nil

@@ -91,7 +91,7 @@ func (r *Reconciler) Run(ctx context.Context) {
 	loops.Go(func() { r.Syncer.RunMarkVerification(ctx) })
 	loops.Go(func() { r.Syncer.RunCheckBatches(ctx) })
 	loops.Go(func() { r.Collector.RunErasures(ctx, r.Syncer.ConfirmErasures) })
-	loops.Go(func() { r.Collector.RunSetAsideErasures(ctx, r.Syncer.ConfirmErasures) })
+	loops.Go(func() { r.Collector.RunSetAsideErasures(ctx, r.Syncer.ConfirmErasures, r.Syncer.RequestEndedBlobs) })
 	loops.Go(func() { r.Collector.RunDrops(ctx, r.Syncer.ConfirmDrops) })
 	r.RunLoop(ctx, nil, r.updateUplinkPacing)
 	loops.Wait()

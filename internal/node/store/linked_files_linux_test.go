@@ -83,6 +83,30 @@ func TestErasureInLostFoundResumesAfterTheOtherLinkIsRemoved(t *testing.T) {
 	require.False(t, hasFileContent(t, path, content))
 }
 
+// Bug 7943. The bytes belong to the other path too, so not even a deletion lets the store erase them.
+func TestEndedBlobLeavesALinkedFileInLostFoundOnlyWithItsOtherLink(t *testing.T) {
+	for name, createLink := range map[string]func(target, path string) error{"hard link": os.Link, "symbolic link": os.Symlink} {
+		t.Run(name, func(t *testing.T) {
+			_, b, _, content := openStoreWithLiveBlob(t)
+			s, err := Open(Config{FS: disk.DefaultFS, Directory: t.TempDir(), Params: testParams})
+			require.NoError(t, err)
+			defer s.Close()
+			backupPath, path := s.getPath("backup"), filepath.Join(s.getPath(lostFoundDirectoryName), getSegmentName(7))
+			require.NoError(t, os.WriteFile(backupPath, content, 0o600))
+			require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+			require.NoError(t, createLink(backupPath, path))
+			s.SetEndedBlobs(map[blob.ID]Digest{b.id: {}})
+			eraseSetAsidePairs(t, s)
+			require.True(t, hasFileContent(t, backupPath, content))
+
+			require.NoError(t, os.Remove(path))
+			require.NoError(t, os.Rename(backupPath, path))
+			eraseSetAsidePairs(t, s)
+			require.True(t, hasFileContent(t, path, make([]byte, len(content))))
+		})
+	}
+}
+
 // Bug 8140. The operator has replaced a segment by a link to its backup, which lacks the second pair.
 func TestErasureInAnUnlistedSegmentFollowsNoLink(t *testing.T) {
 	for name, createLink := range map[string]func(target, path string) error{"hard link": os.Link, "symbolic link": os.Symlink} {

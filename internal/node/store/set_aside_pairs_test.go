@@ -23,13 +23,14 @@ func (f *fixture) restartWithTruncatedSegment(deleted testBlob) {
 
 func TestPairThatAwaitedItsErasureAtARestartLeavesLostFound(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		deleted := f.storeLiveBlobs(2)[0]
+		blobs := f.storeLiveBlobs(2)
+		deleted, truncated := blobs[0], blobs[1]
 		liveEntry, err := f.GetEntry(deleted.id)
 		require.NoError(t, err)
 		_, err = f.MergeRecords(newTestRecord(deleted.id, 1, 0))
 		require.NoError(t, err)
 		f.restartWithTruncatedSegment(deleted)
-		require.Equal(t, []blob.ID{deleted.id}, f.ListSetAsideBlobs())
+		require.ElementsMatch(t, []blob.ID{deleted.id, truncated.id}, f.ListSetAsideBlobs())
 
 		f.SetEndedBlobs(map[blob.ID]Digest{deleted.id: liveEntry.GetDigest()})
 		advanceTime(2 * time.Minute)
@@ -40,7 +41,7 @@ func TestPairThatAwaitedItsErasureAtARestartLeavesLostFound(t *testing.T) {
 		f.SetEndedBlobs(map[blob.ID]Digest{deleted.id: entry.GetDigest()})
 		advanceTime(2 * time.Minute)
 		require.False(t, f.hasContentInLostFound(deleted))
-		require.Empty(t, f.ListSetAsideBlobs())
+		require.Equal(t, []blob.ID{truncated.id}, f.ListSetAsideBlobs())
 	})
 }
 

@@ -101,7 +101,7 @@ func (g *garbageCollector) checkSetAsideFile(ctx context.Context, path, name str
 		return nil
 	}
 	entry, err := g.store.GetEntry(pair.id)
-	isDeleted := entry.Record != nil && entry.Record.IsTombstone() && !g.store.hasLostIndex()
+	isDeleted := (entry.Record != nil && entry.Record.IsTombstone() || g.hasEnded(pair.id, entry)) && !g.store.hasLostIndex()
 	if err != nil || !isDeleted && !entry.GetShards().Has(pair.Shard) {
 		return err
 	}

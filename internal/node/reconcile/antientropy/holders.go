@@ -18,6 +18,17 @@ const (
 	checkRetryDelay = 500 * time.Millisecond
 )
 
+// getOwners returns the owners of partition that are not declared lost, for askHolders.
+func getOwners(c *committee.Committee, partition int, self committee.NodeID) *roundPeers {
+	owners := &roundPeers{}
+	for _, peer := range newRoundPeers(c, partition, self).peers {
+		if !peer.owned.IsEmpty() && !peer.isLost {
+			owners.peers = append(owners.peers, peer)
+		}
+	}
+	return owners
+}
+
 // askHolders calls askPeer for each of holders until it has an answer, and passes the answers to addAnswer one at a time. It
 // returns when that reports a decision, or each holder has answered or timed out.
 func askHolders[Answer any](

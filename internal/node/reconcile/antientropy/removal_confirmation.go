@@ -47,12 +47,7 @@ func (s *Syncer) ConfirmErasures(ctx context.Context, partition int, entries []s
 // findRemovalHolders returns, by index in removals, the shards whose accepted owner in c has that record or a higher one. An old
 // removal may have been dropped, so it suffices that the owner has no record which that replaces. It stops at a quorum.
 func (s *Syncer) findRemovalHolders(ctx context.Context, c *committee.Committee, partition int, removals []blob.Record) []committee.ShardSet {
-	holdingShards, owners := make([]committee.ShardSet, len(removals)), &roundPeers{}
-	for _, peer := range newRoundPeers(c, partition, s.Self).peers {
-		if !peer.owned.IsEmpty() && !peer.isLost {
-			owners.peers = append(owners.peers, peer)
-		}
-	}
+	holdingShards, owners := make([]committee.ShardSet, len(removals)), getOwners(c, partition, s.Self)
 	request := wire.CheckRequest{
 		Partition: partition, Records: removals, NeedsAcknowledgement: true,
 		WithReplaced: slices.ContainsFunc(removals, func(record blob.Record) bool { return c.IsOld(&record) }),
