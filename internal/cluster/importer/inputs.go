@@ -72,20 +72,22 @@ func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int, isOptional b
 	} else if err != nil {
 		return err
 	}
-	if store.IsIndexDirectory(names) {
+	isIndex := store.IsIndexDirectory(names)
+	if isIndex {
 		i.indexPaths = append(i.indexPaths, path)
-		return nil
 	}
 	isStore, storeParentName := store.IsStoreDirectory(names), findStoreParent(fileSystem, path)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		isChildOptional := isOptional
 		switch {
-		case isStore && store.IsDisposable(name), storeParentName != "" && name == "identity":
+		case isIndex && store.IsIndexFile(name), isStore && store.IsDisposable(name), storeParentName != "" && name == "identity":
 			continue
 		case isStore:
 			isChildOptional = !store.HasContent(name)
 		case storeParentName != "":
 			isChildOptional = name != storeParentName
+		case isIndex:
+			isChildOptional = !store.HasContent(name) && !store.IsPairFile(name)
 		}
 		if err := i.addPath(fileSystem, fileSystem.PathJoin(path, name), depth+1, isChildOptional); err != nil {
 			return err

@@ -6,7 +6,9 @@ import (
 	"io"
 	"iter"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -98,6 +100,16 @@ func IsInUse(fileSystem vfs.FS, directory string) bool {
 
 // IsIndexDirectory reports whether a directory whose entries have these names holds an index.
 func IsIndexDirectory(names []string) bool { return slices.ContainsFunc(names, isManifest) }
+
+var indexFilePattern = regexp.MustCompile(`^(\d+\.(sst|log|blob)|(MANIFEST|OPTIONS)-\d+|marker\..*|LOCK)$`)
+
+// IsIndexFile reports whether the entry name of an index's directory is one of Pebble's files.
+func IsIndexFile(name string) bool { return indexFilePattern.MatchString(name) }
+
+// IsPairFile reports whether name is that of a segment or an archive.
+func IsPairFile(name string) bool {
+	return isSetAsideSegmentName(name) || strings.HasSuffix(name, ".archive")
+}
 
 // ClosedIndex is the index of a store that is not running, opened without writing.
 type ClosedIndex struct{ index *index }
