@@ -194,3 +194,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Idle S3 catalogs and the parts of ended uploads (model-tested)](reviews/s3-idle-catalogs-and-parts.md)
 - [S3's former primaries, late writes and parallel tools (model-tested)](reviews/s3-former-primaries-and-late-writes.md)
 - [The last fixes, and a last record of requests (model-tested)](reviews/last-fixes.md)
+- [S3 behind a pooler and with wrong clocks, and slow deletions behind nginx (model-tested)](reviews/poolers-clocks-and-slow-deletions.md)
