@@ -3,24 +3,27 @@ package simulation
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/wire"
 )
+
+func (m message) isRound() bool {
+	var header wire.CommitteeExchange
+	return m.method == wire.MethodExchangeCommittee && codec.Unmarshal(m.header, &header) == nil && header.PolicyVersion != nil
+}
 
 // stallReadConnections imitates a path that loses large packets. It stalls every connection from gatewayIDs to three nodes but
 // that of the rounds, which carries only small messages (bug 8336).
 func (s script) stallReadConnections(gatewayIDs ...string) {
 	s.waitForStatus("/readyz", http.StatusOK)
 	s.setFilter(func(m message, replaced <-chan struct{}) bool {
-		var header wire.CommitteeExchange
-		isRound := m.method == wire.MethodExchangeCommittee && codec.Unmarshal(m.header, &header) == nil && header.PolicyVersion != nil
-		if slices.Contains(gatewayIDs, m.from) && m.isTo("ABC") && !isRound {
+		if slices.Contains(gatewayIDs, m.from) && m.isTo("ABC") && !m.isRound() {
 			<-replaced
 		}
 		return true
@@ -44,16 +47,26 @@ func TestGatewaysWhoseReadConnectionsAllStallStayReady(t *testing.T) {
 	})
 }
 
-// A handshake needs large packets, so the gateway cannot open a connection to the other one.
+// A handshake needs large packets, so the gateway reaches the other one only on a connection from before the fault. It loses the
+// controller too, whose replies can be large.
 func TestGatewayThatAlsoLacksItsPeersIsNotReady(t *testing.T) {
-	knownbug.ExpectFailure(t, 8336)
 	runScript(t, func(t *testing.T, s script) {
-		s.stallReadConnections("g1")
-		stallNodes := s.filter.Load().apply
-		s.setFilter(func(m message, replaced <-chan struct{}) bool {
-			return (m.from != "g1" || m.to != "g0") && stallNodes(m, replaced)
+		var hasConnection atomic.Bool
+		s.refuseMessages(func(m message) bool {
+			if m.from == "g1" && m.to == "g0" && m.isRound() {
+				hasConnection.Store(true)
+			}
+			return false
 		})
+		s.advanceTime(10 * time.Second)
+		s.stallReadConnections("g1")
+		stallNodes, wasConnected := s.filter.Load().apply, hasConnection.Load()
+		s.setFilter(func(m message, replaced <-chan struct{}) bool {
+			return (m.from != "g1" || m.to != "g0" || wasConnected && m.isRound()) && stallNodes(m, replaced)
+		})
+		s.reader.isControllerUnreachable.Store(true)
 		statuses := s.sampleStatuses("/readyz", "", time.Minute)
+		s.reader.isControllerUnreachable.Store(false)
 		s.clearFilter()
 		require.Equal(t, []int{http.StatusOK, http.StatusServiceUnavailable}, statuses)
 	})

@@ -7,10 +7,14 @@
 - **Cost.** After a partition, readiness returns up to one probe interval of 4 s later. With many gateways, a sweep of the probes takes up to 4 minutes.
 - **Test.** `TestGatewayWhoseReadConnectionsStallIsNotReady`, `TestGatewaysWhoseReadConnectionsAllStallStayReady`.
 
-## Open remainder
+## Remainder (fixed)
 
 - **Found by** a tester, at 3210f981, with `last-check-host-without-large-packets-stays-ready`.
-- **Symptom.** If the path to the other gateway also loses large packets, as with a wrong MTU on the host, `/readyz` stays 200 (two runs of 60 s). At 8cb62a6f, before the condition on another gateway, it failed after 27 s.
-- **Cause,** from the code and not traced. `failsProbesAlone` needs that gateway's reply on a connection that is first opened during the fault, and the TLS handshake needs large packets.
-- **Not tried.** Opening that connection in healthy rounds, or using the controller's reports of the other gateways.
-- **Expected failure.** `TestGatewayThatAlsoLacksItsPeersIsNotReady`, which refuses the calls to the peer instead of losing its packets.
+- **Symptom.** If the path to the other gateway also loses large packets, as with a wrong MTU on the host, `/readyz` stayed 200.
+- **Cause.** The connection for that gateway's reply was first opened during the fault, and a TLS handshake needs large packets. Its reply also counted only while a controller was in contact.
+- **Fix.** Each gateway asks the same 8 gateways every 2 s, on the connections of the rounds, and a working one suffices without a controller. The script gets 503 after 25 and 27 s.
+  `hunt-core-gateway-without-large-packets-stays-ready` and two scenarios of `check-control-probes-make-all-gateways-unready` still pass.
+- **Not chosen.** The controller's reports. They arrive in the routing state, which can need large packets too.
+- **Cost.** Up to 8 connections, and 4 small calls a second, from each gateway. One stays ready if none of its 8 works, or if all of those connections are lost during the fault.
+- **Test.** `TestGatewayThatAlsoLacksItsPeersIsNotReady`. As an expected failure it refused all calls to the peer, which no fix of this kind can pass. It now passes the small calls on an
+  earlier connection, as the real fault does, and also cuts off the controller. It fails without the fix.

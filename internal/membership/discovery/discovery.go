@@ -3,6 +3,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/gimbal/internal/base/route"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
@@ -23,6 +26,8 @@ const (
 	checkpointPartition = 0
 	// maxSampleCount limits the other nodes, and the gateways, that one round asks.
 	maxSampleCount = 32
+	// maxPeerCount limits the gateways with which a gateway compares its probes.
+	maxPeerCount = 8
 
 	exchangeTimeout = 2 * time.Second
 	// lateExchangeTimeout applies after a round without a quorum, since the gateway's own link or cores may be the cause.
@@ -59,6 +64,8 @@ type Monitor struct {
 	reachesShards, isRoutable atomic.Bool
 	// failsProbes means that the owners of all but f shards of checkpointPartition have failed their latest probe.
 	failsProbes atomic.Bool
+	// hasWorkingPeer means that a gateway reached the shards and passed its probes in the latest query of queryPeers.
+	hasWorkingPeer atomic.Bool
 
 	firstRoundEnded chan struct{}
 
@@ -120,6 +127,10 @@ func (m *Monitor) WrapHandler(next rpc.Handler) rpc.Handler {
 
 // Run runs rounds until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	peerKey := route.Key(m.config.Random.Uint64())
+	group.Go(func() { m.queryPeers(ctx, peerKey) })
 	endFirstRound := sync.OnceFunc(func() { close(m.firstRoundEnded) })
 	for ctx.Err() == nil {
 		// A gateway that is starting need not wait for its next round once it has a new view.
@@ -175,10 +186,11 @@ func (m *Monitor) runRound(ctx context.Context) (isIncomplete bool) {
 	}
 	threshold := current.Params.GetDecodeThreshold()
 	m.lacksWitnesses = votes.currentCount+votes.newerCount < threshold
-	isReachedByPeer := slices.ContainsFunc(replies, isFromWorkingGateway)
+	failsAlone := m.failsProbesAlone(current)
+	isReachedByPeer := failsAlone || slices.ContainsFunc(replies, isFromWorkingGateway)
 	// A gateway that has reached nobody since its start has no cache to serve, even if the whole cluster is down.
 	isUnconfirmed := !m.hasReachedShards && !agent.HasControllerContact()
-	m.recordReachability(votes.reachedCount >= threshold, !m.failsProbesAlone(ctx, current),
+	m.recordReachability(votes.reachedCount >= threshold, !failsAlone,
 		isUnconfirmed || votes.rejectedCount >= threshold || isReachedByPeer || agent.HasControllerContact() && areShardsUp(agent.GetView()))
 	return m.lacksQuorum && !lackedQuorum
 }
@@ -208,14 +220,29 @@ func (m *Monitor) selectTargets(current *committee.Committee) []rpc.Target {
 	if !m.lacksWitnesses {
 		nodes = m.sampleTargets(nodes)
 	}
-	return slices.Concat(witnesses, seeds, nodes, m.sampleGateways())
+	return slices.Concat(witnesses, seeds, nodes, m.sampleTargets(m.listGateways()))
 }
 
-func (m *Monitor) sampleGateways() (gateways []rpc.Target) {
+func (m *Monitor) listGateways() (gateways []rpc.Target) {
 	for id, address := range m.config.Agent.GetView().RoutingState.FillAddresses {
 		gateways = append(gateways, rpc.Target{Role: identity.RoleGateway, ID: id, Address: address})
 	}
-	return m.sampleTargets(gateways)
+	return gateways
+}
+
+// queryPeers updates m.hasWorkingPeer until ctx ends. It asks the same gateways, which key selects, even while all is well:
+// a handshake needs large packets, so a connection that is opened only after their loss has begun would fail.
+func (m *Monitor) queryPeers(ctx context.Context, key route.Key) {
+	getScore := func(target rpc.Target) uint64 { return key.GetScore(route.NewSeed(target.ID)) }
+	for wait.Sleep(ctx, roundInterval) {
+		if m.config.Agent.GetView() == nil {
+			continue
+		}
+		peers := m.listGateways()
+		slices.SortFunc(peers, func(a, b rpc.Target) int { return cmp.Compare(getScore(a), getScore(b)) })
+		replies := m.queryVersions(ctx, peers[:min(len(peers), maxPeerCount)], false)
+		m.hasWorkingPeer.Store(slices.ContainsFunc(replies, isFromWorkingGateway))
+	}
 }
 
 func isFromWorkingGateway(reply versionReply) bool {
@@ -240,14 +267,14 @@ func areShardsUp(view *membership.View) bool {
 
 // failsProbesAlone updates m.failsProbes, and reports whether another gateway does better. Probes share the connections of reads,
 // so they also fail on a path that loses only large packets, which the rounds never send.
-func (m *Monitor) failsProbesAlone(ctx context.Context, current *committee.Committee) bool {
+func (m *Monitor) failsProbesAlone(current *committee.Committee) bool {
 	shardCount := current.Params.ShardCount
 	for _, node := range m.config.Agent.ListUnreachableNodes() {
 		shardCount -= current.GetOwnedShards(node, checkpointPartition).Count()
 	}
 	m.failsProbes.Store(shardCount < current.Params.GetDecodeThreshold())
-	// Without the shards, the round has taken its whole timeout, and its own result suffices.
-	return m.failsProbes.Load() && !m.lacksWitnesses && slices.ContainsFunc(m.queryVersions(ctx, m.sampleGateways(), false), isFromWorkingGateway)
+	// Without the shards, the round's own result suffices.
+	return m.failsProbes.Load() && !m.lacksWitnesses && m.hasWorkingPeer.Load()
 }
 
 func (m *Monitor) recordReachability(isReached, passesProbes, isReportedUp bool) {
