@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestSourceMissesTheDeadlineByItsRemainingTime(t *testing.T) {
@@ -50,7 +48,6 @@ func TestLateOnlySourceThatFillsItsLinkIsBypassedIfATrialIsFaster(t *testing.T) 
 }
 
 func TestLateSourceGetsAnotherTrialAfterCongestion(t *testing.T) {
-	knownbug.ExpectFailure(t, 8334)
 	const linkRate = 600_000
 	queue := newPairQueue()
 	queue.awaitsSlowLinks = true

@@ -47,6 +47,8 @@ const (
 	// A late source is outpaced if a repair is minTrialRatio times as fast as its full link. Such trials run one at a time, for maxTrialTime.
 	minTrialRatio = 2
 	maxTrialTime  = 2 * rateWindow
+	// A lost trial is repeated after trialDelayRatio times the duration of all trials so far, so their share of the time falls.
+	trialDelayRatio = 3
 	// busyTimeoutRatio extends the timeout of a silent source while repairs keep this node busy.
 	busyTimeoutRatio = 10
 )
@@ -84,10 +86,14 @@ type source struct {
 	slowedLinkRate         int
 	// uncomparedLinkRate is the source's uplink rate while that of this node is unknown, and otherwise 0. saturatedRate is its
 	// highest delivered rate in a window that filled such a link, or 0. If the source is late, only a trial shows whether repairs
-	// are faster. trialTime is the duration of those so far.
+	// are faster. trialTime is the duration of the repairs of the current one.
 	uncomparedLinkRate, saturatedRate int
 	trialTime                         time.Duration
 	hasTrialBegun, isOutpaced         bool
+	// totalTrialTime includes the groups that followed a trial's result. timeSinceTrial has passed since the last of them,
+	// and recentSaturatedRate is the saturatedRate of that time.
+	totalTrialTime, timeSinceTrial time.Duration
+	recentSaturatedRate            int
 	// meanRate is a moving average of the windows, in bytes per second.
 	meanRate float64
 	// isLate means that the source would not deliver its pairs in time; see findLateSources.
@@ -223,6 +229,7 @@ func (m *runningMedian) addSample(sample int) {
 func (q *pairQueue) measureRates(elapsed time.Duration) {
 	q.measureStalls(elapsed)
 	for _, from := range q.sources {
+		q.scheduleTrial(from, elapsed)
 		if len(from.calls) == 0 {
 			continue
 		}
@@ -238,7 +245,7 @@ func (q *pairQueue) measureRates(elapsed time.Duration) {
 			len(q.sources) == 1 && from.silentTime.Seconds() > maxSilentShare*from.windowTime.Seconds()
 		from.wasSlow = from.wasSlow || from.hasSlowRate
 		if from.uncomparedLinkRate > 0 && float64(rate) >= minLinkShare*float64(from.uncomparedLinkRate) {
-			from.saturatedRate = max(from.saturatedRate, rate)
+			from.saturatedRate, from.recentSaturatedRate = max(from.saturatedRate, rate), max(from.recentSaturatedRate, rate)
 		}
 		from.meanRate = ewma.UpdateMean(cmp.Or(from.meanRate, float64(rate)), float64(rate), 1.0/8)
 		if from.windowBytes, from.windowTime, from.silentTime = 0, 0, 0; rate > 0 {
@@ -272,6 +279,21 @@ func (q *pairQueue) recordTrial(size int, duration time.Duration) {
 		if from.hasTrialBegun && from.needsTrial() {
 			from.trialTime += duration
 			from.isOutpaced = from.isOutpaced || float64(size) > minTrialRatio*float64(from.saturatedRate)*duration.Seconds()
+		}
+	}
+}
+
+// scheduleTrial adds elapsed to the trial of from, or to the delay after a lost one, at whose end it allows the next.
+// The helpers may have been congested only briefly, and the source's link may have become slower.
+func (q *pairQueue) scheduleTrial(from *source, elapsed time.Duration) {
+	switch {
+	case !from.hasTrialBegun || from.isOutpaced:
+	case from.timeSinceTrial == 0 && len(q.repairs)+q.repairCount > 0:
+		from.totalTrialTime, from.recentSaturatedRate = from.totalTrialTime+elapsed, 0
+	case from.trialTime >= maxTrialTime:
+		if from.timeSinceTrial += elapsed; from.timeSinceTrial >= trialDelayRatio*max(from.totalTrialTime, maxTrialTime) {
+			from.trialTime, from.timeSinceTrial = 0, 0
+			from.saturatedRate = cmp.Or(from.recentSaturatedRate, from.saturatedRate)
 		}
 	}
 }
