@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/vanterra/gimbal/internal/base/bufferpool"
+	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/node/copystore"
 	"github.com/vanterra/gimbal/internal/node/reconcile/repair"
@@ -15,11 +17,17 @@ import (
 	"github.com/vanterra/gimbal/internal/wire/lease"
 )
 
-// maxExaminedRecordCount limits the search for a blob's latest revocation. A gateway reports one that it misses.
-const maxExaminedRecordCount = 1024
+const (
+	// maxExaminedRecordCount limits the search for a blob's latest revocation. A gateway reports one that it misses.
+	maxExaminedRecordCount = 1024
+	// maxBuildDelay is how long pending pairs may block a build, and with it the checks that only need a lease.
+	maxBuildDelay = 30 * time.Second
+)
+
+var errBuildDeferred = errors.New("pairs have been pending for over maxBuildDelay")
 
 // checkBlob builds the copy of blob id and requests its lease, as far as either is needed. It reports whether neither was.
-// Otherwise a later check must confirm the outcome.
+// Otherwise a later check must confirm the outcome. A deferred build counts as settled, since a scan repeats it.
 func (k *Keeper) checkBlob(ctx context.Context, id blob.ID) (isSettled bool) {
 	entry, err := k.node.Store.GetEntry(id)
 	if err != nil || !k.needsCopy(entry) {
@@ -39,7 +47,12 @@ func (k *Keeper) checkBlob(ctx context.Context, id blob.ID) (isSettled bool) {
 		if !k.AcceptsCopy(id) {
 			return !k.node.Store.GetUsage().HasFailedDisk()
 		}
-		err = k.buildCopy(ctx, entry, record)
+		if err = k.buildCopy(ctx, entry, record); errors.Is(err, errBuildDeferred) {
+			if !k.hasDeferredBuilds[k.getSlot(id).Partition].Swap(true) {
+				wait.SendSignal(k.scanSignal)
+			}
+			return true
+		}
 	}
 	if err != nil {
 		return false
@@ -84,7 +97,7 @@ func (k *Keeper) buildCopy(ctx context.Context, entry store.Entry, record *blob.
 	if !entry.GetShards().Has(slot.Shard) {
 		return store.ErrNotFound
 	}
-	if err := k.node.Client.Endpoint.WaitForCores(ctx, int(record.Size)+k.node.Params.GetDecodeThreshold()*bandwidth.CallCost); err != nil {
+	if err := k.waitForCores(ctx, int(record.Size)+k.node.Params.GetDecodeThreshold()*bandwidth.CallCost); err != nil {
 		return err
 	}
 	reader, err := k.node.Store.OpenPair(entry, slot.Shard)
@@ -105,6 +118,21 @@ func (k *Keeper) buildCopy(ctx context.Context, entry store.Entry, record *blob.
 	}
 	k.builtBytes.Add(float64(len(content)))
 	return k.StoreCopy(ctx, entry.ID, nil, content)
+}
+
+// waitForCores returns once the pacer admits a build of size bytes, or else errBuildDeferred or the error of ctx.
+func (k *Keeper) waitForCores(ctx context.Context, size int) error {
+	for {
+		remaining := maxBuildDelay - k.backfiller.GetPendingDuration()
+		if remaining <= 0 {
+			return errBuildDeferred
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, remaining)
+		err := k.node.Client.Endpoint.WaitForCores(waitCtx, size)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // RepairCopy follows a gateway's report that the content or the lease of a copy is invalid.

@@ -45,6 +45,9 @@ type Keeper struct {
 	scannedShards []atomic.Pointer[committee.ShardSet]
 	scans         []scanState // by partition; only the scan loop uses it
 	queue         checkQueue
+	// hasDeferredBuilds marks the partitions that are scanned again once no pairs are pending. scanSignal follows a new mark.
+	hasDeferredBuilds []atomic.Bool
+	scanSignal        chan struct{}
 
 	// copyBytes estimates the disk space of each partition's copies. A sweep corrects it.
 	copyBytes []atomic.Int64
@@ -61,11 +64,12 @@ func New(node *assignment.Node, backfiller *backfill.Backfiller, copies *copysto
 	return &Keeper{
 		node: node, backfiller: backfiller, copies: copies, repairer: repair.New(node, codec),
 		hasGateway: make(chan struct{}), leaseRequests: make(chan blob.Record, wire.MaxLeaseBatchSize),
-		scannedShards: make([]atomic.Pointer[committee.ShardSet], node.Params.PartitionCount),
-		copyBytes:     make([]atomic.Int64, node.Params.PartitionCount),
-		scans:         make([]scanState, node.Params.PartitionCount),
-		queue:         checkQueue{entries: map[blob.ID]queueEntry{}, added: make(chan struct{}, 1)},
-		removals:      make(chan blob.ID, maxRemovalCount), removalOverflow: make(chan struct{}, 1),
+		scannedShards:     make([]atomic.Pointer[committee.ShardSet], node.Params.PartitionCount),
+		copyBytes:         make([]atomic.Int64, node.Params.PartitionCount),
+		scans:             make([]scanState, node.Params.PartitionCount),
+		queue:             checkQueue{entries: map[blob.ID]queueEntry{}, added: make(chan struct{}, 1)},
+		hasDeferredBuilds: make([]atomic.Bool, node.Params.PartitionCount), scanSignal: make(chan struct{}, 1),
+		removals: make(chan blob.ID, maxRemovalCount), removalOverflow: make(chan struct{}, 1),
 		builtBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "gimbal_copy_built_bytes_total", Help: "Bytes of whole copies that the node has decoded from slivers.",
 		}),
@@ -83,7 +87,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-k.hasGateway:
-		loops.Go(func() { k.node.RunLoop(ctx, nil, k.scanDuePartitions) })
+		loops.Go(func() { k.node.RunLoop(ctx, k.scanSignal, k.scanDuePartitions) })
 		k.node.RunLoop(ctx, k.queue.added, k.checkDueBlobs)
 	}
 }

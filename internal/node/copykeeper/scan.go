@@ -24,7 +24,7 @@ const (
 	// meanScanInterval is shorter than the default era, so these scans renew the leases before any epoch has to. They also
 	// find the copies that lacked room, or whose checks were given up.
 	meanScanInterval = 6 * time.Hour
-	// scanRetryDelay is the wait for a fresh index.
+	// scanRetryDelay is the wait for a fresh index, or for the end of pending pairs.
 	scanRetryDelay = 2 * time.Second
 	// scanPageSize blobs are listed at a time, so that no iterator of the index waits for the network.
 	scanPageSize = 1024
@@ -48,7 +48,7 @@ func (k *Keeper) getScannedShards(partition int) committee.ShardSet {
 	return committee.ShardSet{}
 }
 
-// scanDuePartitions scans the slots that have become complete, and those with old leases. It returns the delay until the next call.
+// scanDuePartitions scans the slots that have become complete, and those with old leases or deferred builds. It returns the delay until the next call.
 func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) time.Duration {
 	delay := meanScanInterval / 16
 	for partition := 0; partition < len(k.scans) && ctx.Err() == nil; partition++ {
@@ -69,6 +69,13 @@ func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) tim
 		} else if routingState.Epoch != 0 {
 			due = owned.Subtract(scanned).Subtract(routingState.IncompleteSlots[partition])
 		}
+		resumesBuilds := k.hasDeferredBuilds[partition].Load()
+		if resumesBuilds && k.backfiller.GetPendingDuration() > 0 {
+			resumesBuilds, delay = false, min(delay, scanRetryDelay)
+		}
+		if resumesBuilds {
+			due = due.Union(scanned)
+		}
 		if due.IsEmpty() || roles.View.Committee.GetFormat() < committee.ReferenceFormat {
 			continue
 		}
@@ -80,6 +87,9 @@ func (k *Keeper) scanDuePartitions(ctx context.Context, _ *assignment.Roles) tim
 		k.scannedShards[partition].Store(new(scanned.Union(due.Subtract(routingState.IncompleteSlots[partition]))))
 		if isRenewal {
 			*state = newScanState(roles.GetEpoch())
+		}
+		if resumesBuilds {
+			k.hasDeferredBuilds[partition].Store(false)
 		}
 		if err := k.scanShards(ctx, partition, due); err != nil {
 			k.node.LogStoreFailure("the scan for whole copies failed", "partition", partition, "error", err)

@@ -67,6 +67,8 @@ type Backfiller struct {
 	requiredRateAt time.Time
 	// forecastAt is when findLateSources last examined the sources.
 	forecastAt time.Time
+	// pendingSince is the time since which pairs have been pending without a pause, or zero.
+	pendingSince time.Time
 	// isScanWaiting means that a scan waits for room in the queue.
 	isScanWaiting bool
 	// extraSources is the nodes that have asked to release pairs of a slot which this node lacks.
@@ -102,6 +104,16 @@ func (b *Backfiller) AddSource(slot assignment.Slot, node committee.NodeID) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.extraSources[slot] = node
+}
+
+// GetPendingDuration returns for how long pending pairs have delayed the node's optional work, or 0 if none are pending.
+func (b *Backfiller) GetPendingDuration() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pendingSince.IsZero() {
+		return 0
+	}
+	return time.Since(b.pendingSince)
 }
 
 // getSources returns the other nodes that may hold the slot's pairs. The caller holds b.mutex.
@@ -159,7 +171,12 @@ func (b *Backfiller) dispatchWork(ctx context.Context, current *assignment.Roles
 			b.resumeScans()
 		}
 	}
-	b.Pacer.SetPendingPairs(b.queue.hasPendingPairs())
+	hasPendingPairs := b.queue.hasPendingPairs()
+	if b.Pacer.SetPendingPairs(hasPendingPairs); !hasPendingPairs {
+		b.pendingSince = time.Time{}
+	} else if b.pendingSince.IsZero() {
+		b.pendingSince = now
+	}
 	if len(b.queue.pairs) == 0 {
 		b.queue.usualRate, b.queue.hasLeanSources = 0, false
 		return time.Hour
