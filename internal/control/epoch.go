@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/gimbal/internal/committee"
@@ -17,6 +18,10 @@ type epochStarter struct {
 	planner   *epochPlanner
 	prober    *prober
 	scheduler *rotationScheduler
+
+	// examinedSequence is that of the latest replicated snapshot on which advanceEpoch has acted, and settingSequence that of
+	// the latest commit of editSetting.
+	examinedSequence, settingSequence atomic.Uint64
 }
 
 // advanceEpoch starts an epoch in two steps, with a quorum of checkpoint replicas between them: it
@@ -26,6 +31,9 @@ func (e *epochStarter) advanceEpoch() error {
 	current, isReplicated := e.current, e.replication.isReplicatedLocked()
 	isRotationDue, areNodesObserved := e.isRotationDueLocked(current), e.areNodesObservedLocked()
 	e.mutex.Unlock()
+	if isReplicated {
+		defer e.examinedSequence.Store(current.sequence)
+	}
 	switch {
 	case !isReplicated || current.committee != nil && !areNodesObserved:
 		return nil

@@ -19,6 +19,8 @@ import (
 const (
 	announcementRetryDelay  = time.Second
 	announcementRetryFactor = 4
+	// maxSettingDelay limits the wait of editSetting, which must also work without a quorum of nodes.
+	maxSettingDelay = 3 * time.Second
 )
 
 // ScheduleChange pauses or resumes the scheduled rotations.
@@ -38,7 +40,7 @@ type Maintenance struct {
 
 // ChangeSchedule stores change. It starts no epoch.
 func (c *Controller) ChangeSchedule(ctx context.Context, change ScheduleChange) (struct{}, error) {
-	return struct{}{}, c.editState(ctx, change.Duration, func(next *snapshot, endTime time.Time) error {
+	return struct{}{}, c.editSetting(ctx, change.Duration, func(next *snapshot, endTime time.Time) error {
 		next.Schedule.IsPaused, next.Schedule.ResumeTime = change.IsPaused, time.Time{}
 		if !change.IsPaused {
 			return nil
@@ -55,7 +57,7 @@ func (c *Controller) ChangeSchedule(ctx context.Context, change ScheduleChange) 
 
 // SetMaintenance stores maintenance. It starts no epoch.
 func (c *Controller) SetMaintenance(ctx context.Context, maintenance Maintenance) (struct{}, error) {
-	return struct{}{}, c.editState(ctx, maintenance.Duration, func(next *snapshot, endTime time.Time) error {
+	return struct{}{}, c.editSetting(ctx, maintenance.Duration, func(next *snapshot, endTime time.Time) error {
 		for _, node := range maintenance.Nodes {
 			if _, isMember := next.findMember(node); !isMember {
 				return newInvalidError("node %q is not a member", node)
@@ -65,6 +67,23 @@ func (c *Controller) SetMaintenance(ctx context.Context, maintenance Maintenance
 		next.forgetEndedMaintenance(endTime.Add(-maintenance.Duration))
 		return nil
 	})
+}
+
+// editSetting is editState for the calls that can arrive in a stream. Each restarts the count of checkpoint replicas, for which
+// epochs wait. So the calls that follow one wait until advanceEpoch has examined it, and then proceed together.
+func (c *Controller) editSetting(ctx context.Context, duration time.Duration, edit func(next *snapshot, endTime time.Time) error) error {
+	t, err := c.getTerm()
+	if err != nil {
+		return err
+	}
+	sequence := t.epochs.settingSequence.Load()
+	if _, err := t.pollUntil(ctx, maxSettingDelay, func() bool { return t.epochs.examinedSequence.Load() >= sequence }); err != nil {
+		return err
+	}
+	if err = c.editState(ctx, duration, edit); err == nil {
+		t.epochs.settingSequence.Store(t.getSnapshot().sequence)
+	}
+	return err
 }
 
 // editState commits an operator's setting that lasts for duration, until endTime.
