@@ -7,5 +7,7 @@
   second script was ready again 1 s after the repair.
 - **Not chosen.** Counting failed reads, which would also make every edge unready in an overload or an outage of the nodes. A padded sync needs no node, and precedes all reads on the link.
 - **Cost.** 9 KiB per gateway after a failure. An edge on such a path now also stops serving its cache, as any edge without a lease does. A gateway of d74b435e does not pad.
-- **Limit.** A path that loses large packets only towards the gateways fails only uploads, and leaves the edge ready.
+- **Loss in one direction.** A path that loses large packets only towards the gateways leaves the edge ready, which is right: readiness covers reads, as at a gateway.
+  With 1, 16 and 100 concurrent readers on real processes, all 3,510 uncached reads got 200 during 60 s of that fault, and all 60 uploads got 503 (`edge-loses-large-requests`).
+  Padding the requests too would end the lease, and with it those reads.
 - **Tests.** `TestEdgeThatLosesLargeRepliesIsNotReady`, and `TestEdgeStaysReadyAfterFailedConnectionsOnASlowLink` for the cost.
