@@ -6,3 +6,4 @@
 - **Fix.** It uses the bounds of the time that signed tokens use. A reference is omitted after the lower bound. Between bounds that are at most 2 s apart it is listed as not live, so a takedown still deletes it
 - **Cost.** On a gateway whose clock is wrong, a reference can be listed as not live up to 2 s early
 - **Test.** `TestListingOfABlobCallsNoExpiredReferenceLive`.
+The script's case of distant nodes was changed to count only rows with `is_live: true`, since the row stays until the lower bound.
