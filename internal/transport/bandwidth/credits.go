@@ -58,6 +58,8 @@ type Progress struct {
 	QueuedSize int
 	// SendTime is on the sender's monotonic clock. LocalDelay is that of the write's Grant.
 	SendTime, LocalDelay time.Duration
+	// ProxiedRoundTrip is the receiver's own measurement if a proxy ends its TCP connection, and otherwise 0.
+	ProxiedRoundTrip time.Duration
 }
 
 // Downlink hands out credit for the classes below reads, at the rate that its controller infers. It holds its mutex
@@ -189,7 +191,9 @@ func (d *Downlink) HandleProgress(state *Receiver, progress Progress) {
 	if size > 0 {
 		state.isSlow = (!wasIdle || progress.Class != ClassWrite) && now-readDelay-state.grantedAt > slowSenderTime+d.getRoundTrip(state)
 	}
-	if state.roundTrip == 0 || state.roundTrip > creditTime {
+	if progress.ProxiedRoundTrip > 0 {
+		state.roundTrip = progress.ProxiedRoundTrip
+	} else if state.roundTrip == 0 || state.roundTrip > creditTime {
 		state.roundTrip = state.Socket.GetRoundTrip()
 	}
 	state.receivedOffset, state.queuedOffset = progress.Offset, progress.Offset+int64(progress.QueuedSize)

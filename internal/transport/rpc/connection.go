@@ -51,6 +51,8 @@ type connection struct {
 	peerClock     uint32      // the latest result of encodeClock from the peer, or 0; only the reader uses it
 	sender        bandwidth.Sender
 	receiver      bandwidth.Receiver
+	// roundTripMeter is nil unless a proxy may end the TCP connection. Only the reader uses it.
+	roundTripMeter *roundTripMeter
 
 	mutex      sync.Mutex
 	conn       Conn  // nil while dialing
@@ -127,6 +129,9 @@ func (c *connection) readFrames(reader *frameReader) error {
 		switch f.kind {
 		case frameKeepalive:
 			c.peerClock = cmp.Or(f.callID, c.peerClock)
+			if c.roundTripMeter != nil {
+				c.roundTripMeter.addAnswer(c.conn)
+			}
 		case framePing:
 			c.mutex.Lock()
 			c.sendControl(frame{kind: frameKeepalive})
@@ -134,6 +139,7 @@ func (c *connection) readFrames(reader *frameReader) error {
 		case frameProgress:
 			c.endpoint.downlink.HandleProgress(&c.receiver, bandwidth.Progress{
 				Class: f.class, Offset: f.offset, QueuedSize: f.queuedSize, SendTime: f.sentAt, LocalDelay: f.localDelay,
+				ProxiedRoundTrip: c.measureProxiedRoundTrip(),
 			})
 			if f.class >= ClassRepair {
 				c.endpoint.pacer.AddReport(f.coreDelay)

@@ -204,6 +204,9 @@ type serverConnection struct {
 func newServerConnection(e *Endpoint, peer identity.Peer, state *peerState, handler Handler) *serverConnection {
 	s := &serverConnection{peer: peer, peerState: state, handler: handler, calls: map[uint32]*Call{}}
 	s.endpoint, s.side, s.maxIdleTicks = e, s, serverIdleTicks
+	if peer.Role == identity.RoleEdge {
+		s.roundTripMeter = &roundTripMeter{}
+	}
 	return s
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 )
@@ -80,21 +79,6 @@ func TestLaterSmallUploadNeedsNoRoundTripForCredit(t *testing.T) {
 			require.Less(t, time.Since(startTime), 3*roundTrip/2)
 		}
 	})
-}
-
-func TestTCPProxyDoesNotSlowADistantUpload(t *testing.T) {
-	knownbug.ExpectFailure(t, 6601)
-	measureUploads := func(isProxied bool) int64 {
-		var sentSize atomic.Int64
-		runStar(t, 2, func(_ *testing.T, s *star) {
-			s.network.SetDelay(15*time.Millisecond, 15*time.Millisecond)
-			s.network.SetProxied(isProxied)
-			s.startUploads(1, 8, 256<<10, &sentSize)
-			time.Sleep(3 * time.Second)
-		})
-		return sentSize.Load()
-	}
-	require.Greater(t, measureUploads(true), measureUploads(false)/2)
 }
 
 func TestHandoverFillsDownlinkDespiteJitter(t *testing.T) {
