@@ -52,7 +52,7 @@ func TestUploadsOfAnEdgeKeepDownlinkQueueShortAfterLateAnswers(t *testing.T) {
 		s.network.SetProxied(true)
 		s.network.SetDelay(15*time.Millisecond, 15*time.Millisecond)
 		s.startUploads(s.addSender(identity.RoleEdge), 8, 256<<10, &sentSize)
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 		s.network.SetDelay(100*time.Microsecond, 200*time.Microsecond)
 		s.requireSharedLink(s.network.SetDownlinkRate, 1, &sentSize, linkTargets{8 * time.Millisecond, 50 * time.Millisecond, 0.75})
 	})
