@@ -28,7 +28,8 @@ func (f comparisonFlags) getComparisonConfig(g *globals, source *catalog.Catalog
 		directory, err = g.getDirectory(), os.MkdirAll(g.getDirectory(), 0o700)
 	}
 	return restore.Config{
-		Catalog: source, Service: service, Cluster: refsync.NewCluster(service), Directory: directory, IsDryRun: f.IsDryRun, Report: os.Stdout,
+		UploadRecord: restore.NewRecordUploader(service),
+		Catalog:      source, Service: service, Cluster: refsync.NewCluster(service), Directory: directory, IsDryRun: f.IsDryRun, Report: os.Stdout,
 	}, err
 }
 

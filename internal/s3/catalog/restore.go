@@ -44,6 +44,8 @@ type Correction struct {
 	Reference string
 	// IsPublic may be set only if the object's grant is live.
 	IsPublic bool
+	// IsLost makes an orphan of a dropped object, whose content an import may still recover.
+	IsLost bool
 }
 
 // ApplyCorrections changes the objects, and queues the references that they no longer name.
@@ -54,6 +56,8 @@ func (c *Catalog) ApplyCorrections(ctx context.Context, corrections []Correction
 			if correction.Reference != "" {
 				next = new(correction.Object)
 				next.Reference, next.IsPublic, next.IsLegacy = correction.Reference, correction.IsPublic, false
+			} else if err := t.queueDroppedObject(correction); err != nil {
+				return err
 			}
 			if err := t.replaceObject(&correction.Bucket, &correction.Object, next); err != nil {
 				return err
@@ -61,6 +65,15 @@ func (c *Catalog) ApplyCorrections(ctx context.Context, corrections []Correction
 		}
 		return nil
 	})
+}
+
+// queueDroppedObject precedes replaceObject, which keeps these rows. The move has no key, since no client has deleted the object.
+func (t *transaction) queueDroppedObject(correction Correction) error {
+	reference := Reference{correction.Object.Reference, correction.Object.BlobID, correction.Bucket.Owner}
+	if correction.IsLost {
+		return t.queueGarbage("", reference, neverDue)
+	}
+	return t.queueMove(reference)
 }
 
 // QueueRetainedReferences makes the retained reference of each of garbage due together with it. Its move would skip that after a purge.

@@ -78,15 +78,24 @@ func (c *Catalog) ListMoves(ctx context.Context, bucket *Bucket, key string) (re
 }
 
 // IsGarbage reports whether reference is garbage. The result is confirmed by the replicas.
-func (c *Catalog) IsGarbage(ctx context.Context, reference Reference) (isGarbage bool, err error) {
+func (c *Catalog) IsGarbage(ctx context.Context, reference Reference) (bool, error) {
+	return c.hasReplicatedRow(ctx, "SELECT released_at FROM garbage WHERE reference = $1 AND blob_id = $2", reference)
+}
+
+// HasKeyMove reports whether reference awaits a move that a write of its key has queued. The result is confirmed by the replicas.
+func (c *Catalog) HasKeyMove(ctx context.Context, reference Reference) (bool, error) {
+	return c.hasReplicatedRow(ctx, "SELECT due_at FROM retention_moves WHERE reference = $1 AND blob_id = $2 AND bucket_id <> -1", reference)
+}
+
+func (c *Catalog) hasReplicatedRow(ctx context.Context, query string, reference Reference) (isFound bool, err error) {
 	err = c.runTransaction(ctx, func(t *transaction) error {
-		rows, err := queryRows[number](t.ctx, t, "SELECT released_at FROM garbage WHERE reference = $1 AND blob_id = $2", reference.Name, &reference.BlobID)
-		if isGarbage = len(rows) > 0; err != nil {
+		rows, err := queryRows[number](t.ctx, t, query, reference.Name, &reference.BlobID)
+		if isFound = len(rows) > 0; err != nil {
 			return err
 		}
 		return t.requireReplication()
 	})
-	return isGarbage && err == nil, err
+	return isFound && err == nil, err
 }
 
 // ClaimMoves returns up to limit retention references whose moves are due at now, and makes them due again after ClaimDuration.

@@ -49,8 +49,8 @@ func isGatewayNotFound(err error) bool {
 	return refusal != nil && refusal.Code == "not_found"
 }
 
-// isContentLost reports whether an add has failed because too few shards have the blob to rebuild it.
-func isContentLost(err error) bool {
+// IsContentLost reports whether an add has failed because too few shards have the blob to rebuild it.
+func IsContentLost(err error) bool {
 	refusal, _ := errors.AsType[*client.StatusError](err)
 	return refusal != nil && refusal.Code == "content_lost"
 }

@@ -124,15 +124,19 @@ func (c *Collector) moveGarbage(ctx context.Context, reference catalog.Reference
 		err = c.cluster.AddReference(ctx, reference.GetRetainedReference(), client.Private, condition)
 	}
 	// No reference to a lost blob gets a certificate. A cache may still serve the blob, so reference must end all the same.
-	isReleased := err == nil || isContentLost(err)
+	isReleased := err == nil || IsContentLost(err)
 	if errors.Is(err, errRetentionEnded) {
 		// Another instance may have finished the move, or a failover may have lost the write that released reference.
 		isReleased, err = c.catalog.IsGarbage(ctx, reference)
+	} else if errors.Is(err, ErrBlobDeleted) {
+		// The cluster may have lost its records, and an import restores each reference without a tombstone. That must not undo a
+		// client's write, but may recover an orphan or an object that a restore has dropped.
+		isReleased, err = c.catalog.HasKeyMove(ctx, reference)
 	}
 	if isReleased {
 		err = c.cluster.DeleteReference(ctx, reference)
 	}
-	if err != nil && !errors.Is(err, ErrBlobDeleted) {
+	if err != nil {
 		return err
 	}
 	return c.catalog.FinishMove(ctx, reference, isReleased)

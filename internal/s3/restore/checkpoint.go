@@ -113,7 +113,11 @@ func (c *comparison) queueCheckpoints(ctx context.Context) error {
 	for _, reference := range c.listing.records {
 		record, _ := catalog.ParseRecord(reference)
 		if reference.Name == current.Name || record.Kind == catalog.CheckpointRecord && c.isOwnID[record.CatalogID] {
-			if err := recordUsage(ctx, c.Cluster, reference); err != nil {
+			err := recordUsage(ctx, c.Cluster, reference)
+			if refsync.IsContentLost(err) { // The content of a checkpoint is its name.
+				err = c.UploadRecord(ctx, catalog.GetUsageReference(reference).Name, []byte(reference.Name))
+			}
+			if err != nil {
 				return err
 			}
 			checkpoints = append(checkpoints, reference)

@@ -24,6 +24,8 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Service Lister
 	Cluster refsync.Cluster
+	// UploadRecord stores content under the private reference of catalog.RecordOwner that is called name.
+	UploadRecord func(ctx context.Context, name string, content []byte) error
 	// Directory needs room for the listing.
 	Directory string
 	// IsDryRun reports the changes without making them.

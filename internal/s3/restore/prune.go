@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vanterra/gimbal/client"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
-	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
 
 // Prune makes orphans of the references that no row names, and repairs the rows whose retention reference has ended. Writes
@@ -93,13 +91,14 @@ func (c *comparison) repairObject(ctx context.Context, row catalog.ObjectRow) (i
 		if err != nil {
 			return false, err
 		}
-		retention.Name = c.Catalog.NewRetentionName(arrival.Sequence)
-		if err := c.Cluster.AddReference(ctx, retention, client.Private, nil); errors.Is(err, refsync.ErrBlobDeleted) {
-			return false, nil
-		} else if err != nil {
-			return false, fmt.Errorf("retain %q in the bucket %s: %w", row.Object.Key, row.Bucket.Name, err)
+		name, isLost, err := c.retainObject(ctx, row, arrival.Sequence)
+		if isLost {
+			c.reportChange("skip-lost", "%s  %q", row.Object.BlobID, row.Bucket.Name+"/"+row.Object.Key)
 		}
-		if isReplaced, err := c.Catalog.ReplaceRetentionReference(ctx, row, retention.Name); !isReplaced {
+		if name == "" {
+			return false, err
+		}
+		if isReplaced, err := c.Catalog.ReplaceRetentionReference(ctx, row, name); !isReplaced {
 			return false, err
 		}
 	}

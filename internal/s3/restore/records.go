@@ -25,12 +25,19 @@ func RecordCatalog(ctx context.Context, served *catalog.Catalog, service *client
 		if record.Kind != catalog.TokenRecord {
 			content = record.GetIdentityContent()
 		}
-		if _, err := service.ForOwner(catalog.RecordOwner).PutBytes(ctx, content,
-			client.WithReference(record.GetName()), client.WithVisibility(client.Private)); err != nil {
+		if err := NewRecordUploader(service)(ctx, record.GetName(), content); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// NewRecordUploader returns the Config.UploadRecord of a client with a service token.
+func NewRecordUploader(service *client.Client) func(context.Context, string, []byte) error {
+	return func(ctx context.Context, name string, content []byte) error {
+		_, err := service.ForOwner(catalog.RecordOwner).PutBytes(ctx, content, client.WithReference(name), client.WithVisibility(client.Private))
+		return err
+	}
 }
 
 // visitOwnRecords calls visit for each of the catalog's records of kind.

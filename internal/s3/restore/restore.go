@@ -143,6 +143,10 @@ func (c *comparison) correctObjects(ctx context.Context, page []catalog.ObjectRo
 		if correction.Reference == "" {
 			c.summary.DroppedCount++
 			c.reportChange("drop", "%s  %q", correction.Object.BlobID, path)
+			if correction.IsLost {
+				c.summary.GarbageCount++
+				c.reportChange("orphan", "%s  %q", correction.Object.BlobID, correction.Bucket.Owner)
+			}
 		} else if correction.IsPublic != correction.Object.IsPublic {
 			c.summary.WithdrawnCount++
 			c.reportChange("withdraw", "%s  %q", correction.Object.BlobID, path)
@@ -151,7 +155,7 @@ func (c *comparison) correctObjects(ctx context.Context, page []catalog.ObjectRo
 	return nil
 }
 
-// addRetentionReferences sets the Reference of the corrections at indexes, or clears it if the blob has gone meanwhile.
+// addRetentionReferences sets the Reference of the corrections at indexes, or clears it if the blob is deleted or lost.
 func (c *comparison) addRetentionReferences(ctx context.Context, corrections []catalog.Correction, indexes []int) error {
 	arrival, err := c.Catalog.RecordArrival(ctx)
 	if err != nil {
@@ -162,17 +166,30 @@ func (c *comparison) addRetentionReferences(ctx context.Context, corrections []c
 	for _, index := range indexes {
 		group.Go(func() error {
 			correction := &corrections[index]
-			correction.Reference = c.Catalog.NewRetentionName(arrival.Sequence)
-			reference := catalog.Reference{Name: correction.Reference, BlobID: correction.Object.BlobID, Owner: correction.Bucket.Owner}
-			if err := c.Cluster.AddReference(ctx, reference, client.Private, nil); errors.Is(err, refsync.ErrBlobDeleted) {
-				correction.Reference = ""
-			} else if err != nil {
-				return fmt.Errorf("retain %q in the bucket %s: %w", correction.Object.Key, correction.Bucket.Name, err)
-			}
-			return nil
+			var err error
+			correction.Reference, correction.IsLost, err = c.retainObject(ctx, correction.ObjectRow, arrival.Sequence)
+			return err
 		})
 	}
 	return group.Wait()
+}
+
+// retainObject adds a new retention reference for row, and returns its name. That is empty if the blob is deleted or lost.
+func (c *comparison) retainObject(ctx context.Context, row catalog.ObjectRow, sequence int64) (name string, isLost bool, _ error) {
+	reference := catalog.Reference{Name: c.Catalog.NewRetentionName(sequence), BlobID: row.Object.BlobID, Owner: row.Bucket.Owner}
+	err := c.Cluster.AddReference(ctx, reference, client.Private, nil)
+	switch {
+	case err == nil:
+		return reference.Name, false, nil
+	case errors.Is(err, refsync.ErrBlobDeleted):
+		return "", false, nil
+	case refsync.IsContentLost(err):
+		// The shards have merged the record, through which a signed token could read recovered content.
+		if err = c.Cluster.DeleteReference(ctx, reference); err == nil {
+			return "", true, nil
+		}
+	}
+	return "", false, fmt.Errorf("retain %q in the bucket %s: %w", row.Object.Key, row.Bucket.Name, err)
 }
 
 // applyDeletedKeys deletes the access keys whose deletion the cluster has recorded.
