@@ -43,7 +43,7 @@ type Catalog struct {
 	groupCommitter *groupCommitter
 	// sessionLockID is the first key of the advisory locks that count the PostgreSQL transactions of writer.
 	sessionLockID int32
-	// isPooled is set once a connection of reader has turned out to end at a pooler.
+	// isPooled is set once a connection has turned out to end at a pooler.
 	isPooled atomic.Bool
 	lookups  *lookupQueue
 	// statements maps a query to its *sql.Stmt on reader.
@@ -118,7 +118,7 @@ func (c *Catalog) openPostgres(location string) error {
 		return err
 	}
 	c.sessionLockID, config.OnNotice = rand.Int32(), recordWarning
-	c.reader = c.openPostgresPool(config, c.prepareReadingSession)
+	c.reader = c.openPostgresPool(config, waitForRecoveredCommits)
 	c.writer = c.openPostgresPool(config, c.limitWaitingSessions, stdlib.OptionBeforeConnect(suppressCancelRequests))
 	return nil
 }
@@ -132,7 +132,11 @@ func (c *Catalog) openPostgresPool(
 			return err
 		}
 		_ = takeWarning(connection) // One from the start of the session, as of a collation's version, concerns no commit.
-		if err := checkSession(ctx, connection); err != nil {
+		err := c.detectPooler(ctx, connection)
+		if err == nil {
+			err = checkSession(ctx, connection)
+		}
+		if err != nil {
 			return errors.Join(err, connection.Close(ctx))
 		}
 		return nil

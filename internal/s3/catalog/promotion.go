@@ -23,6 +23,8 @@ const (
 	promotionPollInterval = 250 * time.Millisecond
 	// timelineKey names the timeline of a connection in its CustomData.
 	timelineKey = "timeline"
+	// idleStatus is the TxStatus of a connection without a transaction.
+	idleStatus = 'I'
 )
 
 var errPromotionUnconfirmed = errors.New("PostgreSQL has been promoted, and instances may still read from its former primary")
@@ -91,28 +93,52 @@ type timelineTracker struct {
 	lastUseTime time.Time
 }
 
-// acceptConnection is a pgconn.ValidateConnectFunc, so the next host is tried after its error. It refuses a lower timeline while a
-// lease from the current one may be valid. Later it accepts one, since pg_upgrade resets the timeline.
+// acceptConnection is a pgconn.ValidateConnectFunc, so the next host is tried after its error.
 func (t *timelineTracker) acceptConnection(ctx context.Context, connection *pgconn.PgConn) error {
-	results, err := connection.Exec(ctx, "SELECT "+timelineExpression).ReadAll()
-	if err != nil || results[0].Rows[0][0] == nil {
+	timeline, err := t.checkServer(ctx, connection)
+	if err != nil {
 		return err
+	} else if timeline != "" {
+		connection.CustomData()[timelineKey] = timeline
 	}
-	timeline := string(results[0].Rows[0][0])
+	return connection.Exec(ctx, "COMMIT").Close()
+}
+
+// checkServer begins a transaction unless connection has one, and returns the timeline of its server, or "" for a replica. It
+// closes a connection to a former primary within that transaction, so that a pooler discards its own connection too.
+func (t *timelineTracker) checkServer(ctx context.Context, connection *pgconn.PgConn) (timeline string, _ error) {
+	query := "SELECT " + timelineExpression + ", " + formatCommitSettings(true)
+	if connection.TxStatus() == idleStatus {
+		query = "BEGIN; " + query
+	}
+	results, err := connection.Exec(ctx, query).ReadAll()
+	if err != nil {
+		return "", err
+	}
+	if timeline = string(results[len(results)-1].Rows[0][0]); timeline == "" {
+		return "", nil
+	} else if err := t.acceptTimeline(timeline); err != nil {
+		return "", errors.Join(err, connection.Close(ctx))
+	}
+	return timeline, nil
+}
+
+// acceptTimeline refuses a lower timeline while a lease from the current one may be valid. Later it accepts one, since
+// pg_upgrade resets the timeline.
+func (t *timelineTracker) acceptTimeline(timeline string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if timeline < t.timeline && time.Since(t.lastUseTime) <= LeaseDuration {
 		return fmt.Errorf("the server is a former primary: its timeline is %s, expected %s", timeline, t.timeline)
 	}
-	connection.CustomData()[timelineKey] = timeline
 	t.timeline, t.lastUseTime = timeline, time.Now()
 	return nil
 }
 
 // checkPooledConnection discards connection unless it has the timeline of the newest one.
 func (t *timelineTracker) checkPooledConnection(_ context.Context, connection *pgx.Conn) error {
-	timeline, isPrimary := connection.PgConn().CustomData()[timelineKey]
-	if !isPrimary {
+	timeline, hasTimeline := connection.PgConn().CustomData()[timelineKey]
+	if !hasTimeline {
 		return nil
 	}
 	t.mutex.Lock()

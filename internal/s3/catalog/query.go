@@ -25,8 +25,6 @@ const (
 type querier interface {
 	limitQuery(ctx context.Context) (context.Context, context.CancelFunc)
 	runQuery(ctx context.Context, query string, arguments []any) (*sql.Rows, error)
-	// confirmQuery fails if a failover could undo what the preceding query has returned.
-	confirmQuery(ctx context.Context) error
 }
 
 // row lists the destinations of its columns, which are also the arguments that insert it.
@@ -92,13 +90,21 @@ func queryRows[T any, P row[T]](
 	return scanRows[T, P](ctx, source, query, arguments)
 }
 
-func scanRows[T any, P row[T]](ctx context.Context, source querier, query string, arguments []any) (results []T, _ error) {
+func scanRows[T any, P row[T]](ctx context.Context, source querier, query string, arguments []any) ([]T, error) {
 	ctx, cancel := source.limitQuery(ctx)
 	defer cancel()
+	if c, isCatalog := source.(*Catalog); isCatalog && c.isPooled.Load() {
+		return scanPooledRows[T, P](ctx, c, query, arguments)
+	}
 	rows, err := source.runQuery(ctx, query, arguments)
 	if err != nil {
 		return nil, fmt.Errorf("query the catalog: %w", err)
 	}
+	return decodeRows[T, P](rows)
+}
+
+// decodeRows reads and closes rows.
+func decodeRows[T any, P row[T]](rows *sql.Rows) (results []T, _ error) {
 	defer rows.Close()
 	for rows.Next() {
 		results = append(results, *new(T))
@@ -114,8 +120,6 @@ func scanRows[T any, P row[T]](ctx context.Context, source querier, query string
 		}
 	}
 	if err := rows.Err(); err != nil {
-		return nil, err
-	} else if err := source.confirmQuery(ctx); err != nil {
 		return nil, err
 	}
 	return results, nil

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/stdlib"
 )
 
 // PostgreSQL hides a commit until its synchronous replicas have it, unless a cancel request or a recovery ends that wait.
@@ -110,31 +109,6 @@ const selectUnconfirmedRecovery = `SELECT recovery_id
 	FROM concat(extract(epoch FROM pg_postmaster_start_time()), ' ', pg_last_wal_replay_lsn()) AS recovery_id
 	WHERE NOT pg_is_in_recovery() AND (pg_last_wal_receive_lsn() >= pg_last_wal_replay_lsn()) IS NOT TRUE
 	EXCEPT SELECT recovery_id FROM confirmed_recovery`
-
-// prepareReadingSession accepts a new connection of c.reader. A pooler announces another process ID than the server's.
-func (c *Catalog) prepareReadingSession(ctx context.Context, connection *pgx.Conn) error {
-	var processID uint32
-	if err := connection.QueryRow(ctx, "SELECT pg_backend_pid()").Scan(&processID); err != nil {
-		return err
-	} else if processID != connection.PgConn().PID() {
-		c.isPooled.Store(true)
-	}
-	return waitForRecoveredCommits(ctx, connection)
-}
-
-// confirmQuery repeats waitForRecoveredCommits behind a pooler, whose connections outlive a recovery. It follows the query, since
-// the pooler may have held that during the recovery.
-func (c *Catalog) confirmQuery(ctx context.Context) error {
-	if !c.isPooled.Load() {
-		return nil
-	}
-	connection, err := c.reader.Conn(ctx)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	return connection.Raw(func(session any) error { return waitForRecoveredCommits(ctx, session.(*stdlib.Conn).Conn()) })
-}
 
 // waitForRecoveredCommits returns nil once the synchronous replicas have all commits from before the server's last
 // start or crash recovery.

@@ -44,9 +44,6 @@ func (t *transaction) runQuery(ctx context.Context, query string, arguments []an
 	return t.inner.QueryContext(ctx, query, arguments...)
 }
 
-// confirmQuery leaves the wait for the replicas to the commit.
-func (*transaction) confirmQuery(context.Context) error { return nil }
-
 // countChanges runs statement and returns the number of rows that it changed.
 func (t *transaction) countChanges(statement string, arguments ...any) (int64, error) {
 	result, err := t.inner.ExecContext(t.ctx, statement, encodeArguments(arguments)...)
@@ -124,6 +121,11 @@ func (c *Catalog) attemptTransaction(ctx context.Context, change func(*transacti
 		return fmt.Errorf("begin a transaction of the catalog: %w", err)
 	}
 	defer inner.Rollback() //nolint:errcheck // It does nothing after Commit.
+	if c.isPooled.Load() {
+		if err := c.checkPooledServer(ctx, connection); err != nil {
+			return err
+		}
+	}
 	t := &transaction{ctx, c, inner}
 	if err := t.acquireSlot(); err != nil {
 		return err
