@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -65,7 +66,7 @@ func (t *transaction) queueAdd(bucketID int64, key string, grant Reference) erro
 
 func (t *transaction) saveEntry(entry Entry) error {
 	return t.runStatement("INSERT INTO outbox VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
-		append(entry.getColumns(), t.catalog.GetEarliestTime().Add(ClaimDuration))...)
+		append(entry.getColumns(), t.catalog.GetTime().Add(ClaimDuration))...)
 }
 
 // endGrant replaces the adds of grant with a tombstone. No row may name grant afterwards.
@@ -98,12 +99,16 @@ func (c *Catalog) ListEntries(ctx context.Context, bucket *Bucket, key string) (
 	return entries, err
 }
 
+// claimableCondition selects the entries and moves that are due at $1, or whose due time precedes a backward step of the clock:
+// no other is over two ClaimDuration ahead. Executing either early is harmless, so they need only one clock, GetTime.
+var claimableCondition = fmt.Sprintf("due_at <= $1 OR due_at > $1 + %d", 2*ClaimDuration.Milliseconds())
+
 // ClaimEntries returns up to limit entries that are due at now, and makes them due again after ClaimDuration.
 func (c *Catalog) ClaimEntries(ctx context.Context, now time.Time, limit int) ([]Entry, error) {
-	const selectDue = "SELECT id FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT $2"
+	condition := " FROM outbox WHERE " + claimableCondition + " ORDER BY due_at LIMIT "
 	return c.readEntries(func() ([]Entry, error) {
-		entries, err := claimRows[Entry](ctx, c, "SELECT due_at FROM outbox WHERE due_at <= $1 ORDER BY due_at LIMIT 1",
-			"UPDATE outbox SET due_at = $3 WHERE id IN ("+selectDue+c.getSkipLockedClause()+") RETURNING "+entryColumns, now, limit)
+		entries, err := claimRows[Entry](ctx, c, "SELECT due_at"+condition+"1",
+			"UPDATE outbox SET due_at = $3 WHERE id IN (SELECT id"+condition+"$2"+c.getSkipLockedClause()+") RETURNING "+entryColumns, now, limit)
 		for index := range entries {
 			entries[index].IsClaimed = true
 		}

@@ -70,5 +70,5 @@ func (c *Catalog) releasePendingWrite(ctx context.Context, reference Reference, 
 
 // ClaimPendingWrites returns the references of up to limit writes that have timed out at now, and makes them due again after ClaimDuration.
 func (c *Catalog) ClaimPendingWrites(ctx context.Context, now time.Time, limit int) ([]Reference, error) {
-	return c.claimDueReferences(ctx, "pending_writes", now, limit)
+	return c.claimDueReferences(ctx, "pending_writes", "due_at <= $1", now, limit)
 }

@@ -52,7 +52,7 @@ func (c *Catalog) QueueMissingMoves(ctx context.Context, releasedAt time.Time) e
 func (t *transaction) queueKeyMove(bucketID int64, key string, reference Reference, isClaimed bool) error {
 	dueAt := dueNow
 	if isClaimed {
-		dueAt = t.catalog.GetEarliestTime().Add(ClaimDuration)
+		dueAt = t.catalog.GetTime().Add(ClaimDuration)
 	}
 	return t.runStatement("INSERT INTO retention_moves VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
 		append(reference.getColumns(), dueAt, bucketID, key)...)
@@ -100,11 +100,11 @@ func (c *Catalog) hasReplicatedRow(ctx context.Context, query string, reference 
 
 // ClaimMoves returns up to limit retention references whose moves are due at now, and makes them due again after ClaimDuration.
 func (c *Catalog) ClaimMoves(ctx context.Context, now time.Time, limit int) ([]Reference, error) {
-	return c.claimDueReferences(ctx, "retention_moves", now, limit)
+	return c.claimDueReferences(ctx, "retention_moves", claimableCondition, now, limit)
 }
 
-func (c *Catalog) claimDueReferences(ctx context.Context, table string, now time.Time, limit int) ([]Reference, error) {
-	condition := " FROM " + table + " WHERE due_at <= $1 ORDER BY due_at LIMIT "
+func (c *Catalog) claimDueReferences(ctx context.Context, table, dueCondition string, now time.Time, limit int) ([]Reference, error) {
+	condition := " FROM " + table + " WHERE " + dueCondition + " ORDER BY due_at LIMIT "
 	return claimRows[Reference](ctx, c, "SELECT due_at"+condition+"1",
 		"UPDATE "+table+" SET due_at = $3 WHERE (reference, blob_id) IN (SELECT reference, blob_id"+condition+"$2"+
 			c.getSkipLockedClause()+") RETURNING reference, blob_id, owner", now, limit)

@@ -41,7 +41,7 @@ func (c *Collector) Run(ctx context.Context, logger *slog.Logger) {
 	moves.Go(func() {
 		queue[catalog.Reference]{
 			concurrency: garbageConcurrency, failureMessage: "moving deleted content to a retained reference failed, and will be retried",
-			getTime: c.catalog.GetEarliestTime, claim: c.catalog.ClaimMoves, execute: c.shareMove,
+			getTime: c.catalog.GetTime, claim: c.catalog.ClaimMoves, execute: c.shareMove,
 		}.run(ctx, logger)
 	})
 	moves.Go(func() {

@@ -139,7 +139,7 @@ func (o *Outbox) ExecuteKeyEntries(ctx context.Context, bucket *catalog.Bucket, 
 func (o *Outbox) Run(ctx context.Context, logger *slog.Logger) {
 	queue[catalog.Entry]{
 		concurrency: leftoverConcurrency, failureMessage: "changing a grant failed, and will be retried",
-		getTime: o.catalog.GetEarliestTime, claim: o.catalog.ClaimEntries,
+		getTime: o.catalog.GetTime, claim: o.catalog.ClaimEntries,
 		execute: func(ctx context.Context, entry catalog.Entry) error {
 			return o.ExecuteEntries(ctx, []catalog.Entry{entry})
 		},
