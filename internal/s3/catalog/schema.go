@@ -13,7 +13,6 @@ import (
 	"syscall"
 
 	"github.com/pressly/goose/v3"
-	"github.com/pressly/goose/v3/lock"
 )
 
 // legacyVersion is the last migration of the directory migrations that 81d8f49 knows.
@@ -37,12 +36,7 @@ func lockFile(path string) (io.Closer, error) {
 func (c *Catalog) migrateSchema(ctx context.Context, location string, usesObjects bool) error {
 	dialect, options := goose.DialectSQLite3, []goose.ProviderOption(nil)
 	if c.isPostgres {
-		// Instances that start together try the lock every second, for five minutes.
-		locker, err := lock.NewPostgresSessionLocker(lock.WithLockTimeout(1, 300))
-		if err != nil {
-			return err
-		}
-		dialect, options = goose.DialectPostgres, append(options, goose.WithSessionLocker(locker))
+		dialect, options = goose.DialectPostgres, append(options, goose.WithSessionLocker(&migrationLocker{pool: c.writer}))
 	} else {
 		// goose has no lock for SQLite, and the first change to WAL mode can fail without waiting for busy_timeout.
 		migrationLock, err := lockFile(location + "-lock")
