@@ -31,3 +31,14 @@ func TestSQLiteLifetimesNeedTheAgreementOfAGateway(t *testing.T) {
 		require.WithinDuration(t, time.Now().Add(max(offset, 0)), source.GetLatestTime(), time.Hour)
 	}
 }
+
+// Bug 8685.
+func TestErrorOfAProxyIsNoReadingOfAGatewayClock(t *testing.T) {
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	cluster, err := newGateways(client.Config{URL: proxy.URL, Token: "token"}, slog.New(slog.DiscardHandler), func(date time.Time) {
+		t.Errorf("the date %s of an error was recorded", date)
+	})
+	require.NoError(t, err)
+	require.False(t, cluster.updateClock(t.Context()))
+}

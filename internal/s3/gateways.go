@@ -76,7 +76,7 @@ type clientKey struct {
 // gatewayTransport closes its idle connections when a request fails on a reused one, since a firewall may have dropped all of them.
 type gatewayTransport struct {
 	*http.Transport
-	// recordDate, unless nil, receives the Date of each response.
+	// recordDate, unless nil, receives the Date of each successful response. An error may come from a proxy that has the instance's clock.
 	recordDate func(time.Time)
 }
 
@@ -86,7 +86,7 @@ func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	response, err := t.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil && isReused.Load() && !errors.Is(context.Cause(request.Context()), errClientGone) {
 		t.CloseIdleConnections()
-	} else if err == nil && t.recordDate != nil {
+	} else if err == nil && t.recordDate != nil && response.StatusCode < http.StatusMultipleChoices {
 		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 			t.recordDate(date)
 		}
@@ -119,11 +119,10 @@ func (g *gateways) getTokenClient(token string, failsFast bool) *client.Client {
 	return cached.(*client.Client)
 }
 
-// updateClock makes a request whose response reaches recordDate, and reports whether a gateway has answered it.
+// updateClock makes a request whose response reaches recordDate, and reports whether it has.
 func (g *gateways) updateClock(ctx context.Context) bool {
 	_, err := g.getTokenClient(g.config.Token, false).DescribeToken(ctx)
-	_, isRefusal := errors.AsType[*client.StatusError](err)
-	return err == nil || isRefusal
+	return err == nil
 }
 
 // getClient returns the client that acts for owner.
