@@ -7,14 +7,11 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
-// The link refuses only the deletions of one marker, whose blob stands for a partition without a quorum.
+// Bug 8561. The link refuses only the deletions of one replica of a marker, whose blob stands for a partition without a quorum.
 func TestS3PublicUploadSucceedsWhileAnotherPartitionRefusesWrites(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 8561)
 	s := startSnapshotSetup(t)
 	b := createS3Bucket(t, s.server.url, s.key, "public", types.BucketCannedACLPublicRead)
 	var failedPath atomic.Value

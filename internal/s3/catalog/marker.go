@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"context"
+	"encoding/binary"
 	"strconv"
+	"strings"
 
 	"github.com/vanterra/gimbal/internal/blob"
 )
@@ -10,10 +12,35 @@ import (
 // Between two checkpoints, a catalog outdates its copies through markers. A marker is a reference that is never added, so its
 // tombstone takes one write to the cluster and no upload. A catalog whose marker has a tombstone is an outdated copy.
 
-// GetMarker returns the marker that the catalog named together with c.
+const markerReplicaCount = 3
+
+// GetMarker returns the first replica of the marker that the catalog named together with c. The outbox has only that one.
 func (c *Checkpoint) GetMarker() Reference {
-	name := c.Name + "/" + strconv.FormatInt(c.markerNumber, 10)
-	return Reference{name, blob.ID(blob.Sum([]byte(name))), RecordOwner}
+	return ListMarkerReplicas(Reference{Name: c.Name + "/" + strconv.FormatInt(c.markerNumber, 10), Owner: RecordOwner})[0]
+}
+
+// ListMarkerReplicas returns the references that stand for marker, or nil if its name is not that of a marker. They are in
+// different partitions if there are four or more. Only the marker's number selects those, so a new checkpoint keeps them.
+func ListMarkerReplicas(marker Reference) (replicas []Reference) {
+	record, _ := ParseRecord(marker)
+	_, markerNumber, hasNumber := strings.Cut(record.Value, "/")
+	if record.Kind != CheckpointRecord || !hasNumber {
+		return nil
+	}
+	id, numberHash := blob.ID(blob.Sum([]byte(marker.Name))), blob.Sum([]byte(markerNumber))
+	for index := range uint16(markerReplicaCount) {
+		// These two bytes determine the partition; see blob.Params.GetPartition.
+		binary.BigEndian.PutUint16(id[:], binary.BigEndian.Uint16(numberHash[:])+index*(1<<16/markerReplicaCount))
+		replicas = append(replicas, Reference{marker.Name, id, RecordOwner})
+	}
+	return replicas
+}
+
+// AdvanceMarker returns a copy of c whose marker's number is higher by count.
+func (c *Checkpoint) AdvanceMarker(count int) *Checkpoint {
+	next := *c
+	next.markerNumber += int64(count)
+	return &next
 }
 
 // HasLaterMarker reports whether c is the checkpoint earlier, after a replacement of its marker.
@@ -21,11 +48,11 @@ func (c *Checkpoint) HasLaterMarker(earlier *Checkpoint) bool {
 	return c.Name == earlier.Name && c.markerNumber > earlier.markerNumber
 }
 
-// ReplaceMarker replaces the marker of current, unless another instance has replaced it or current. It returns the
+// ReplaceMarker replaces the marker of current with that of next, unless another instance has replaced it or current. It returns the
 // tombstones of all replaced markers and checkpoints that are still in the outbox, once the synchronous replicas have them.
-func (c *Catalog) ReplaceMarker(ctx context.Context, current *Checkpoint) (entries []Entry, err error) {
+func (c *Catalog) ReplaceMarker(ctx context.Context, current, next *Checkpoint) (entries []Entry, err error) {
 	err = c.runTransaction(ctx, func(t *transaction) error {
-		rowCount, err := t.countChanges("UPDATE catalog_state SET marker_number = marker_number + 1"+whereCheckpointIsCurrent, current.Name, current.markerNumber)
+		rowCount, err := t.countChanges("UPDATE catalog_state SET marker_number = $3"+whereCheckpointIsCurrent, current.Name, current.markerNumber, next.markerNumber)
 		if marker := current.GetMarker(); rowCount > 0 {
 			err = t.queueTombstone(-1, marker.Name, marker)
 		} else if err == nil {

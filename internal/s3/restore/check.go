@@ -116,7 +116,7 @@ func (c Check) lookUpCheckpoint(ctx context.Context, checkpoint *catalog.Checkpo
 // isMarkerEnded reports whether the marker of checkpoint has a tombstone, unless the catalog has since replaced only that marker.
 // The instance that replaced it found no tombstone. Public uploads can replace each marker before a distant caller has looked it up.
 func (c Check) isMarkerEnded(ctx context.Context, checkpoint *catalog.Checkpoint) (bool, error) {
-	if isEnded, err := refsync.NewCluster(c.Service).HasTombstone(ctx, checkpoint.GetMarker()); !isEnded {
+	if isEnded, err := refsync.HasMarkerEnded(ctx, refsync.NewCluster(c.Service), checkpoint.GetMarker()); !isEnded {
 		return false, err
 	}
 	current, _ := c.Catalog.GetCheckpoint(ctx) // After a failure, confirmOutdated decides.

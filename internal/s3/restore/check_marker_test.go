@@ -3,6 +3,7 @@ package restore
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -22,15 +23,18 @@ func TestCheckEndsWhileTheCatalogReplacesEachMarker(t *testing.T) {
 	require.NoError(t, err)
 	// The gateway reports each marker as ended. Another instance replaces the next replacementCount ones during their lookups.
 	var replacementCount atomic.Int32
+	var mutex sync.Mutex
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		checkpoint, err := f.catalog.GetCheckpoint(r.Context())
+		mutex.Lock()
+		defer mutex.Unlock()
+		checkpoint, err := f.catalog.GetCheckpoint(t.Context())
 		if !assert.NoError(t, err) {
 			return
 		}
 		state := "live"
-		if r.URL.Query().Get("reference") != checkpoint.Name {
-			if state = "ended"; replacementCount.Add(-1) >= 0 {
-				_, err = f.catalog.ReplaceMarker(r.Context(), checkpoint)
+		if name := r.URL.Query().Get("reference"); name != checkpoint.Name {
+			if state = "ended"; name == checkpoint.GetMarker().Name && replacementCount.Add(-1) >= 0 {
+				_, err = f.catalog.ReplaceMarker(t.Context(), checkpoint, checkpoint.AdvanceMarker(1))
 				assert.NoError(t, err)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -17,9 +18,9 @@ type CopyInvalidator struct {
 	catalog *catalog.Catalog
 	service *client.Client
 	cluster refsync.Cluster
-	// listings lets concurrent calls of findMarker share one listing.
+	// listings lets concurrent calls of checkMarker share one listing.
 	listings singleflight.Group
-	// isMarkerVerified is set by the first success of findMarker.
+	// isMarkerVerified is set by the first success of checkMarker.
 	isMarkerVerified atomic.Bool
 	// startCount counts the replacements that have started.
 	startCount atomic.Int64
@@ -51,42 +52,52 @@ func (i *CopyInvalidator) OutdateCopies(ctx context.Context) error {
 
 // endMarkers ends the marker that the catalog names now, and all earlier markers and checkpoints.
 func (i *CopyInvalidator) endMarkers(ctx context.Context) error {
-	// An outdated copy would otherwise skip the marker that shows it to be one.
-	checkpoint, err := i.findMarker(ctx)
+	checkpoint, err := i.catalog.GetCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	entries, err := i.catalog.ReplaceMarker(ctx, checkpoint)
+	var next *catalog.Checkpoint
+	lookups, lookupContext := errgroup.WithContext(ctx)
+	lookups.Go(func() (err error) {
+		next, err = refsync.ChooseNextMarker(lookupContext, i.cluster, checkpoint)
+		return err
+	})
+	// An outdated copy would otherwise skip the marker that shows it to be one.
+	lookups.Go(func() error { return i.checkMarker(ctx, checkpoint) })
+	if err := lookups.Wait(); err != nil {
+		return err
+	}
+	entries, err := i.catalog.ReplaceMarker(ctx, checkpoint, next)
 	if err != nil {
 		return err
 	}
 	return refsync.NewOutbox(i.catalog, i.cluster).ExecuteEntries(ctx, entries)
 }
 
-// findMarker returns the checkpoint as of the call. It returns ErrOutdated if the catalog still names its marker after that has ended.
-func (i *CopyInvalidator) findMarker(ctx context.Context) (*catalog.Checkpoint, error) {
-	checkpoint, err := i.catalog.GetCheckpoint(ctx)
-	if err != nil {
-		return nil, err
-	}
-	isOutdated, err := i.cluster.HasTombstone(ctx, checkpoint.GetMarker())
+// checkMarker returns ErrOutdated if the catalog still names the marker of checkpoint after that has ended.
+func (i *CopyInvalidator) checkMarker(ctx context.Context, checkpoint *catalog.Checkpoint) error {
+	isOutdated, err := refsync.HasMarkerEnded(ctx, i.cluster, checkpoint.GetMarker())
 	if isOutdated {
 		isOutdated, err = Check{Catalog: i.catalog}.confirmOutdated(ctx, checkpoint)
 	} else if err == nil && mayHaveDroppedMarker(checkpoint, i.service.GetEra()) {
 		_, err, _ = i.listings.Do("", func() (any, error) { return nil, Check{Catalog: i.catalog, Service: i.service}.VerifyCatalog(ctx) })
 	}
 	if isOutdated {
-		return nil, ErrOutdated
+		return ErrOutdated
 	} else if err == nil {
 		i.isMarkerVerified.Store(true)
 	}
-	return checkpoint, err
+	return err
 }
 
 // VerifyMarker returns nil once the cluster has shown that the catalog lacks no grant, which Check.AcceptsRead leaves open.
-func (i *CopyInvalidator) VerifyMarker(ctx context.Context) (err error) {
-	if !i.isMarkerVerified.Load() {
-		_, err = i.findMarker(ctx)
+func (i *CopyInvalidator) VerifyMarker(ctx context.Context) error {
+	if i.isMarkerVerified.Load() {
+		return nil
 	}
-	return err
+	checkpoint, err := i.catalog.GetCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	return i.checkMarker(ctx, checkpoint)
 }
