@@ -49,9 +49,19 @@ type ListedReference struct {
 // ListReferences calls visit with each page of every owner's references of S3, in ID order. It needs a service token. It
 // omits no reference whose write was acknowledged before the call, unless that has ended. It is not a snapshot.
 func (c *Client) ListReferences(ctx context.Context, visit func([]ListedReference) error) error {
+	return c.listReferencePages(ctx, url.Values{}, visit)
+}
+
+// ListReferencesWithoutQuorum is ListReferences, but needs only f + 1 shards of each partition. It can omit a reference that
+// is younger than the tombstone retention, and list a deleted one as live.
+func (c *Client) ListReferencesWithoutQuorum(ctx context.Context, visit func([]ListedReference) error) error {
+	return c.listReferencePages(ctx, url.Values{"quorum": {"false"}}, visit)
+}
+
+func (c *Client) listReferencePages(ctx context.Context, query url.Values, visit func([]ListedReference) error) error {
 	lister := *c
 	lister.config.StallTimeout = max(c.config.StallTimeout, listingTimeout)
-	for query := (url.Values{}); ; {
+	for {
 		var page referencePage
 		r := request{method: http.MethodGet, path: "/v1/references", query: query, needsToken: true}
 		err := lister.sendWithRetries(ctx, r, func(response *http.Response) error {

@@ -362,6 +362,10 @@ paths:
       security: *token
       parameters:
         - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+        - name: quorum
+          in: query
+          description: If false, f + 1 shards of each partition suffice. The list can then lack references younger than the tombstone retention, and have deleted ones.
+          schema: {type: boolean, default: true}
       responses:
         "200":
           description: One page, in the order of the blob IDs. It may be empty without being the last.

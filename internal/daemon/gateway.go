@@ -96,6 +96,7 @@ func runGateway(ctx, serviceCtx context.Context, p *servingProcess, config Gatew
 	})
 	lister := inventory.NewReferenceLister(endpoint)
 	handlerConfig.ListServiceTokens, handlerConfig.ListReferences, handlerConfig.ListBlobReferences = agent.ListServiceTokens, lister.ListPartition, lister.ListBlob
+	handlerConfig.ListReferencesWithoutQuorum = lister.ListPartitionWithoutQuorum
 	handlerConfig.Fill = &fetch.PeerConfig{
 		Endpoint: endpoint, SelfID: p.identity.Peer.ID, GetView: agent.GetView,
 		IsLinkLimited: downloader.IsLinkLimited, IsUplinkLimited: func() bool { return endpoint.GetUplinkRate() > 0 },

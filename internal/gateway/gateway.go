@@ -69,6 +69,8 @@ type Config struct {
 	// ListServiceTokens and ListReferences serve the service token of S3. They may be nil if there is none.
 	ListServiceTokens func() map[blob.Hash]membership.Token
 	ListReferences    ReferenceLister
+	// ListReferencesWithoutQuorum accompanies ListReferences, and needs only f + 1 shards.
+	ListReferencesWithoutQuorum ReferenceLister
 	// ListBlobReferences serves the tokens that may delete all references. It may be nil if there is none.
 	ListBlobReferences BlobReferenceLister
 	// SiteDomain, unless empty, gives each site a host name.

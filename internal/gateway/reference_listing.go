@@ -93,6 +93,14 @@ func (g *Gateway) handleListReferences(w *responseWriter, r *http.Request) error
 	if err != nil || partition < 0 || partition >= current.Params.PartitionCount {
 		return newMalformedError("cursor is %.40q, expected the next_cursor of a page", cursor)
 	}
+	listPartition := g.config.ListReferences
+	switch quorum := r.URL.Query().Get("quorum"); quorum {
+	case "false":
+		listPartition = g.config.ListReferencesWithoutQuorum
+	case "", "true":
+	default:
+		return newMalformedError("quorum is %.40q, expected true or false", quorum)
+	}
 	if g.isListing.Swap(true) {
 		return errOverloaded
 	}
@@ -104,7 +112,7 @@ func (g *Gateway) handleListReferences(w *responseWriter, r *http.Request) error
 		}
 	}
 	for page.NextCursor == "" && partition < current.Params.PartitionCount {
-		if err := g.config.ListReferences(r.Context(), g.config.GetCommittee(), partition, addReference); err != nil {
+		if err := listPartition(r.Context(), g.config.GetCommittee(), partition, addReference); err != nil {
 			return newUnavailableError(err.Error())
 		}
 		isFull := len(page.References) >= listingPageReferenceCount || time.Since(w.startTime) >= listingPageDuration

@@ -121,6 +121,8 @@ type mergedIndex struct {
 	prefix      merkle.Prefix // empty for the whole partition
 	failedNodes *sync.Map     // from committee.NodeID to error
 	result      chan error
+	// needsNoQuorum lets f + 1 shards suffice.
+	needsNoQuorum bool
 	// onPage, unless nil, gets the records of each reply while mutex is held. Only those that reach index are verified.
 	onPage func([]blob.Record)
 
@@ -129,7 +131,14 @@ type mergedIndex struct {
 	syncedShards committee.ShardSet
 }
 
-// mergeQuorum fills the index from 2f + 1 shards.
+func (m *mergedIndex) getRequiredShardCount() int {
+	if m.needsNoQuorum {
+		return m.committee.Params.GetDecodeThreshold()
+	}
+	return m.committee.Params.GetQuorum()
+}
+
+// mergeQuorum fills the index from getRequiredShardCount shards.
 func (m *mergedIndex) mergeQuorum(ctx context.Context) error {
 	if err := m.mergeOwnersWithRetry(ctx); err != nil {
 		return err
@@ -183,7 +192,7 @@ func (m *mergedIndex) mergeOwners(ctx context.Context) error {
 		}
 	}
 	waitGroup.Wait()
-	count, quorum := m.syncedShards.Count(), m.committee.Params.GetQuorum()
+	count, quorum := m.syncedShards.Count(), m.getRequiredShardCount()
 	if count >= quorum {
 		return nil
 	}

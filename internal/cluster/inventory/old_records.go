@@ -42,9 +42,9 @@ func (m *mergedIndex) removeDroppedRecords(ctx context.Context) error {
 			}
 		})
 	}
-	if calls.Wait(); answered.Count() < m.committee.Params.GetQuorum() {
+	if calls.Wait(); answered.Count() < m.getRequiredShardCount() {
 		return fmt.Errorf("%w: %d shards of partition %d answered for its old records, expected at least %d",
-			errIncomplete, answered.Count(), m.partition, m.committee.Params.GetQuorum())
+			errIncomplete, answered.Count(), m.partition, m.getRequiredShardCount())
 	}
 	m.index = merkle.MemoryIndex{Records: slices.DeleteFunc(m.index.Records, func(record blob.Record) bool {
 		return lacking[record.GetPosition()].Count() >= m.committee.Params.GetDecodeThreshold()

@@ -14,7 +14,7 @@ import (
 // failureMemory is how long a ReferenceLister skips a failed node, so that it does not cost a timeout in each partition.
 const failureMemory = time.Minute
 
-// ReferenceLister lists the references of a partition or a blob. Its calls of ListPartition must not overlap.
+// ReferenceLister lists the references of a partition or a blob. Its listings of partitions must not overlap.
 type ReferenceLister struct {
 	endpoint *rpc.Endpoint
 	// failedNodes is that of mergedIndex, and is replaced at resetTime.
@@ -33,10 +33,22 @@ func NewReferenceLister(endpoint *rpc.Endpoint) *ReferenceLister {
 func (l *ReferenceLister) ListPartition(
 	ctx context.Context, current *committee.Committee, partition int, visit func(record blob.Record, isDeleted bool),
 ) error {
+	return l.listPartition(ctx, &mergedIndex{committee: current, partition: partition}, visit)
+}
+
+// ListPartitionWithoutQuorum is ListPartition, but needs only f + 1 shards. One of them is honest, and its synced index has every
+// old record that was certified. The result can lack a later record or deletion, and have an old record that was deleted.
+func (l *ReferenceLister) ListPartitionWithoutQuorum(
+	ctx context.Context, current *committee.Committee, partition int, visit func(record blob.Record, isDeleted bool),
+) error {
+	return l.listPartition(ctx, &mergedIndex{committee: current, partition: partition, needsNoQuorum: true}, visit)
+}
+
+func (l *ReferenceLister) listPartition(ctx context.Context, merged *mergedIndex, visit func(record blob.Record, isDeleted bool)) error {
 	if time.Now().After(l.resetTime) {
 		l.failedNodes, l.resetTime = &sync.Map{}, time.Now().Add(failureMemory)
 	}
-	merged := &mergedIndex{endpoint: l.endpoint, committee: current, partition: partition, failedNodes: l.failedNodes}
+	merged.endpoint, merged.failedNodes = l.endpoint, l.failedNodes
 	err := merged.visitReferences(ctx, visit)
 	if err != nil {
 		l.resetTime = time.Time{} // The end of ctx counts as a failure of every node.

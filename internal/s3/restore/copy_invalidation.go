@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/vanterra/gimbal/client"
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/s3/catalog"
 	"github.com/vanterra/gimbal/internal/s3/refsync"
 )
@@ -20,6 +21,8 @@ type CopyInvalidator struct {
 	cluster refsync.Cluster
 	// listings lets concurrent calls of checkMarker share one listing.
 	listings singleflight.Group
+	// listedEra is the era in which the last listing that found no unnamed grant began.
+	listedEra atomic.Uint32
 	// isMarkerVerified is set by the first success of checkMarker.
 	isMarkerVerified atomic.Bool
 	// startCount counts the replacements that have started.
@@ -77,10 +80,11 @@ func (i *CopyInvalidator) endMarkers(ctx context.Context) error {
 // checkMarker returns ErrOutdated if the catalog still names the marker of checkpoint after that has ended.
 func (i *CopyInvalidator) checkMarker(ctx context.Context, checkpoint *catalog.Checkpoint) error {
 	isOutdated, err := refsync.HasMarkerEnded(ctx, i.cluster, checkpoint.GetMarker())
+	if !isOutdated && err == nil && mayHaveDroppedMarker(checkpoint, i.service.GetEra()) {
+		isOutdated, err = i.hasUnnamedGrant(ctx)
+	}
 	if isOutdated {
 		isOutdated, err = Check{Catalog: i.catalog}.confirmOutdated(ctx, checkpoint)
-	} else if err == nil && mayHaveDroppedMarker(checkpoint, i.service.GetEra()) {
-		_, err, _ = i.listings.Do("", func() (any, error) { return nil, Check{Catalog: i.catalog, Service: i.service}.VerifyCatalog(ctx) })
 	}
 	if isOutdated {
 		return ErrOutdated
@@ -88,6 +92,22 @@ func (i *CopyInvalidator) checkMarker(ctx context.Context, checkpoint *catalog.C
 		i.isMarkerVerified.Store(true)
 	}
 	return err
+}
+
+// hasUnnamedGrant lists once in a retention. Checkpoint.Era does not advance while the partition of the checkpoint has failed.
+func (i *CopyInvalidator) hasUnnamedGrant(ctx context.Context) (bool, error) {
+	result, err, _ := i.listings.Do("", func() (any, error) {
+		era := i.service.GetEra()
+		if blob.Era(era).KeepsTombstonesSince(blob.Era(i.listedEra.Load())) {
+			return false, nil
+		}
+		isFound, err := Check{Catalog: i.catalog, Service: i.service}.hasUnnamedGrant(ctx)
+		if !isFound && err == nil {
+			i.listedEra.Store(era)
+		}
+		return isFound, err
+	})
+	return result.(bool), err
 }
 
 // VerifyMarker returns nil once the cluster has shown that the catalog lacks no grant, which Check.AcceptsRead leaves open.

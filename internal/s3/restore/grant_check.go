@@ -44,7 +44,8 @@ func (c Check) hasUnnamedGrant(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	var candidates []catalog.Reference
-	err = c.Service.ListReferences(ctx, func(page []client.ListedReference) error {
+	// A grant is as old as the dropped tombstone that preceded it, and a lookup confirms each candidate. So this needs no quorum.
+	err = c.Service.ListReferencesWithoutQuorum(ctx, func(page []client.ListedReference) error {
 		for _, listed := range page {
 			if name, _ := catalog.ParseName(listed.Reference); name.IsGrant && name.CatalogID == c.Catalog.GetID() && !isNamed(listed.Reference) {
 				candidates = append(candidates, catalog.Reference{Name: listed.Reference, BlobID: listed.ID, Owner: listed.Owner})

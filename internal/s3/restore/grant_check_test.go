@@ -20,6 +20,8 @@ import (
 type eraGateway struct {
 	service           *client.Client
 	era, listingCount atomic.Int64
+	// lacksQuorum refuses each lookup of a checkpoint, and each listing that needs a quorum.
+	lacksQuorum atomic.Bool
 }
 
 // startEraGateway gives the catalog of f a live checkpoint of era 0, and starts in the first era that lacks its tombstones.
@@ -35,7 +37,11 @@ func startEraGateway(f *fixture) *eraGateway {
 	g.era.Store(blob.RetainedEraCount + 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Era", strconv.FormatInt(g.era.Load(), 10))
-		if r.URL.Path == "/v1/references" {
+		isListing, query := r.URL.Path == "/v1/references", r.URL.Query()
+		if g.lacksQuorum.Load() && (isListing && query.Get("quorum") != "false" || query.Get("reference") == checkpoint.Name) {
+			http.Error(w, "no quorum", http.StatusServiceUnavailable)
+			return
+		} else if isListing {
 			g.listingCount.Add(1)
 			assert.NoError(f, f.cluster.ListReferences(r.Context(), func(page []client.ListedReference) error {
 				return json.NewEncoder(w).Encode(map[string]any{"references": page})
