@@ -12,7 +12,13 @@ import (
 // Between two checkpoints, a catalog outdates its copies through markers. A marker is a reference that is never added, so its
 // tombstone takes one write to the cluster and no upload. A catalog whose marker has a tombstone is an outdated copy.
 
-const markerReplicaCount = 3
+const (
+	markerReplicaCount = 3
+	// The first two bytes of an ID determine its partition; see blob.Params.GetPartition. Those of two replicas differ by at
+	// least a quarter of their range. The jitter keeps a periodic placement of partitions from putting both on the same nodes.
+	markerSpacing   = 1 << 16 / markerReplicaCount
+	maxMarkerJitter = markerSpacing - 1<<16/4
+)
 
 // GetMarker returns the first replica of the marker that the catalog named together with c. The outbox has only that one.
 func (c *Checkpoint) GetMarker() Reference {
@@ -20,17 +26,17 @@ func (c *Checkpoint) GetMarker() Reference {
 }
 
 // ListMarkerReplicas returns the references that stand for marker, or nil if its name is not that of a marker. They are in
-// different partitions if there are four or more. Only the marker's number selects those, so a new checkpoint keeps them.
+// different partitions if there are four or more. The catalog's ID and the marker's number select those, so a new checkpoint keeps them.
 func ListMarkerReplicas(marker Reference) (replicas []Reference) {
 	record, _ := ParseRecord(marker)
 	_, markerNumber, hasNumber := strings.Cut(record.Value, "/")
 	if record.Kind != CheckpointRecord || !hasNumber {
 		return nil
 	}
-	id, numberHash := blob.ID(blob.Sum([]byte(marker.Name))), blob.Sum([]byte(markerNumber))
+	id, seed := blob.ID(blob.Sum([]byte(marker.Name))), blob.Sum([]byte(record.CatalogID+"/"+markerNumber))
 	for index := range uint16(markerReplicaCount) {
-		// These two bytes determine the partition; see blob.Params.GetPartition.
-		binary.BigEndian.PutUint16(id[:], binary.BigEndian.Uint16(numberHash[:])+index*(1<<16/markerReplicaCount))
+		jitter := binary.BigEndian.Uint16(seed[2+2*index:]) % maxMarkerJitter
+		binary.BigEndian.PutUint16(id[:], binary.BigEndian.Uint16(seed[:])+index*markerSpacing+jitter)
 		replicas = append(replicas, Reference{marker.Name, id, RecordOwner})
 	}
 	return replicas

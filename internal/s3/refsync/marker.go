@@ -16,7 +16,7 @@ const (
 	// replicaHedgeDelay precedes the request to a replica beyond the majority.
 	replicaHedgeDelay = 250 * time.Millisecond
 	// candidateHedgeDelay precedes the lookup of each further candidate for the next marker, up to maxCandidateCount.
-	candidateHedgeDelay, maxCandidateCount = time.Second, 8
+	candidateHedgeDelay, maxCandidateCount = time.Second, 32
 )
 
 // HasMarkerEnded reports whether a replica of marker has a tombstone.
