@@ -75,11 +75,12 @@ func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) er
 }
 
 func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
-	if entry.IsLegacyWithdrawal() {
+	switch {
+	case entry.IsLegacyWithdrawal():
 		return o.executeLegacyWithdrawal(ctx, entry)
-	} else if catalog.ListMarkerReplicas(entry.Grant) != nil {
+	case catalog.ListMarkerReplicas(entry.Grant) != nil:
 		return callMajority(ctx, entry.Grant, o.cluster.DeleteReference)
-	} else if entry.IsTombstone {
+	case entry.IsTombstone:
 		return o.cluster.DeleteReference(ctx, entry.Grant)
 	}
 	checkGrant := func(ctx context.Context) error {
