@@ -266,6 +266,8 @@ func (g *gatewayHost) start() {
 		},
 		GetCommittee: p.agent.GetCommittee, CheckReadiness: monitor.CheckReadiness,
 		ListReferences: inventory.NewReferenceLister(p.endpoint).ListPartition,
+
+		ListReferencesWithoutQuorum: inventory.NewReferenceLister(p.endpoint).ListPartitionWithoutQuorum,
 	})
 	p.handler, p.revocations = handler, revocations
 	// The address is only a name in the simulated network.
