@@ -8,5 +8,5 @@
 - **Rejected:** Refusing every catalog with an old era, which would refuse the current one too. Replacing the checkpoint in each era, which takes an upload and outdates the exact snapshots of an idle catalog.
 - **Tests:** `TestSnapshotThatLacksAGrantIsOutdatedAfterTheTombstoneOfItsMarkerIsDropped`, `TestCurrentCatalogListsItsGrantsOnlyAfterARetentionWithoutACheck`. Both use a fake gateway.
   `s3-snapshot-outlasts-marker` uses a cluster with a retention of 2 minutes. Without the fix, the withdrawal got 200 and the content stayed public. With it, the snapshot exits as outdated, and the current catalog withdraws.
-- **Cost:** One transaction in each era. After 7 days without an instance, or an upgrade of a catalog that has had no write for as long, writes wait for a listing, so they all get 503 while one partition has failed. Reads do not wait. The instance then keeps a hash of each grant's name in memory.
-- **Not covered:** A first checkpoint has no era. An instance replaces it at its start, unless the cluster refuses uploads from then until the crash.
+- **Cost:** One transaction in each era. After 7 days without an instance, or an upgrade of a catalog that has had no write for as long, writes wait for a listing, which [needs `f + 1` shards](bug-8562-s3-failed-partition-stops-an-idle-catalog.md) of each partition. Reads do not wait. The instance then keeps a hash of each grant's name in memory.
+- **Not covered:** A first checkpoint has no era. An instance replaces it at its start, unless the cluster refuses uploads from then until the crash ([bug 8623](bug-8623-s3-first-checkpoint-outlasts-its-marker.md)).

@@ -6,4 +6,4 @@
 - **Fix:** The table `part_blobs` records each blob before the cluster gets the part's reference. The end of the upload deletes them all. They last until then, since the parts of one blob share a reference.
 - **Test:** `TestS3DeletesReplacedPartsWithTheirUpload`.
 - **Cost:** One more transaction for each part.
-- **Not covered:** The reference still expires by itself if an instance of d74b435e stores the part or ends the upload. A part that is being stored when the upload ends was [bug 8540](bug-8540-s3-late-part-survives-its-abort.md).
+- **Not covered:** The reference still expires by itself if an instance of d74b435e stores the part or ends the upload ([bug 8624](bug-8624-s3-previous-release-keeps-replaced-part.md)). A part that is being stored when the upload ends was [bug 8540](bug-8540-s3-late-part-survives-its-abort.md).

@@ -48,6 +48,15 @@ A snapshot cannot end a grant that it lacks, so each grant must first outdate al
 | A live reference for each step | Each needs a stored blob and a later deletion, and one blob would collect all those tombstones. |
 | **A tombstone of a reference that never existed** | One write, which a full cluster accepts. The name is that of the checkpoint and a counter in the catalog. It is forgotten after the retention, but any running instance ends the checkpoint within 10 s. Without one, [a listing decides](../bugs/bug-8370-s3-snapshot-outlasts-its-marker.md). |
 
+One tombstone made every grant depend on one partition ([bug 8561](../bugs/bug-8561-s3-failed-partition-stops-public-uploads.md)).
+
+| Option | Result |
+|---|---|
+| Keep all markers in one partition | Its failure still stops all grants, and it collects all tombstones, which costs it its whole copies. |
+| End any one of several markers | A check would need all of them, so an instance could not write after a start beside any of their partitions. |
+| Only choose the next marker by a lookup | The marker at the start of the outage is in a failed partition as often as any blob. |
+| **That choice, and a majority of three replicas** | No single partition matters. Without the choice, the markers advance until two replicas have failed. |
+
 ## What remains
 
 - **A copy that lacks only the last 10 s before a crash is accepted.** Deleting a private object changes nothing in the cluster for 48 hours, so the cluster is the same whether or not the copy lacks that deletion.
