@@ -7,7 +7,7 @@
   and a synced index has every old record that was certified, so one honest shard lists it. A lookup with a quorum still confirms each unknown grant. A write no longer needs the partition of the checkpoint either.
 - **Rejected:** Skipping a failed partition, which would reopen 8370. A permanent record of each checkpoint that has had a grant, which would make every grant depend on one partition again.
 - **Tests:** `TestIdleCatalogIsCheckedBesideAPartitionWithoutAQuorum`, `TestIdleSnapshotIsOutdatedBesideAPartitionWithoutAQuorum`, `TestListingWithoutQuorumFindsAnOldRecordThatOneOfTwoShardsWithholds`, `TestListingNeedsAQuorumUnlessItsCallerWaivesThat`.
-  In the script, with 4 of 12 nodes down, the idle catalogs accepted 14 of 24 uploads, and the others 9. One of those met [bug 8620](bug-8620-s3-marker-in-two-failed-partitions.md).
+  In the script, with 4 of 12 nodes down, the idle catalogs accepted 14 of 24 uploads, and the others 9. One of those refused all, as in [bug 8620](bug-8620-s3-marker-in-two-failed-partitions.md).
   So did all six in an earlier run, when all catalogs had their markers in the same partitions. `s3-snapshot-outlasts-marker` still passes.
 - **Cost:** A parameter of the API, and a method of the Go client.
 - **Remainder:** [Bug 8621](bug-8621-s3-idle-catalog-beside-unreadable-partition.md). A grant from the era after its marker's is not yet old, so for one era a lying node in the failed partition could hide it, if the other one had never received it.
