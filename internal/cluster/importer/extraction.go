@@ -30,11 +30,15 @@ func (m *importer) finishUnknownBlobs(ctx context.Context) {
 		}
 		outcome, threshold := Unknown, m.params.GetDecodeThreshold()
 		var err error
-		if len(sources) < threshold {
+		if m.extractedIDs[id] {
+			outcome = Extracted
+		} else if len(sources) < threshold {
 			err = fmt.Errorf("the input has %d of the %d shards that decode it", len(sources), threshold)
 		} else if m.OutputDirectory != "" {
 			if outcome, err = Extracted, codecError; err == nil {
-				err = m.extractBlob(codec, slices.Collect(maps.Values(sources))[:threshold])
+				err = m.writeOutputFile(id, func(output io.Writer) error {
+					return m.decodeBlob(codec, slices.Collect(maps.Values(sources))[:threshold], output)
+				})
 			}
 			if err != nil {
 				outcome = Failed
@@ -47,18 +51,18 @@ func (m *importer) finishUnknownBlobs(ctx context.Context) {
 	}
 }
 
-// extractBlob durably writes the content of a blob to a file whose name is its ID.
-func (m *importer) extractBlob(codec *erasure.Codec, sources []Result) error {
+// writeOutputFile durably writes the content of a blob to a file whose name is its ID.
+func (m *importer) writeOutputFile(id blob.ID, writeContent func(io.Writer) error) error {
 	if err := durable.CreateDirectory(m.FS, m.OutputDirectory); err != nil {
 		return err
 	}
-	path := m.FS.PathJoin(m.OutputDirectory, sources[0].Pair.ID.String())
+	path := m.FS.PathJoin(m.OutputDirectory, id.String())
 	temporaryPath := path + ".partial"
 	output, err := m.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(m.decodeBlob(codec, sources, output), output.Sync(), output.Close()); err != nil {
+	if err := errors.Join(writeContent(output), output.Sync(), output.Close()); err != nil {
 		return errors.Join(err, m.FS.Remove(temporaryPath))
 	}
 	if err := m.FS.Rename(temporaryPath, path); err != nil {

@@ -33,7 +33,7 @@ const (
 	Present Outcome = "present"
 	// Deleted means that the blob is deleted or expired.
 	Deleted Outcome = "deleted"
-	// Extracted means that the blob has no record, and that its content is in Config.OutputDirectory.
+	// Extracted means that the blob has no record or too few pairs, and that its content is in Config.OutputDirectory.
 	Extracted Outcome = "extracted"
 	// Restorable means that only an index in the input has a live record of the blob, or for an index that it has records
 	// which the cluster lacks. See Config.RestoresRecords.
@@ -91,6 +91,9 @@ type importer struct {
 	// damagedResults and unknownResults are decided once all files have been read.
 	damagedResults []Result
 	unknownResults map[blob.ID][]Result
+	wholeCopies    []wholeCopy
+	// extractedIDs has the blobs whose whole copy is in Config.OutputDirectory.
+	extractedIDs map[blob.ID]bool
 	// shortenedRecords has the records of wire.ImportRecordsReply.ShortenedIndexes, for one partition.
 	shortenedRecords map[blob.Record]bool
 }
@@ -106,7 +109,7 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	m := &importer{
 		Config: config, cluster: newClusterClient(config, current), params: current.Params,
 		indexOutcomes: map[blob.ID]Outcome{}, indexedIDs: map[blob.ID]bool{}, unrestorableIDs: map[blob.ID]bool{},
-		shortenedRecords: map[blob.Record]bool{}, unknownResults: map[blob.ID][]Result{},
+		shortenedRecords: map[blob.Record]bool{}, unknownResults: map[blob.ID][]Result{}, extractedIDs: map[blob.ID]bool{},
 	}
 	// Pairs follow the records, since an owner stores none without its record.
 	if err := m.importIndexes(ctx, found); err != nil {
@@ -129,6 +132,7 @@ func ImportFiles(ctx context.Context, config Config, current *committee.Committe
 	for _, result := range m.damagedResults {
 		m.finishPair(ctx, m.offerPair(ctx, result.Path, *result.Pair, nil))
 	}
+	m.finishWholeCopies(ctx)
 	m.finishUnknownBlobs(ctx)
 	return ctx.Err()
 }
@@ -142,6 +146,12 @@ func (m *importer) importFile(ctx context.Context, path string, isOptional bool)
 	info, err := file.Stat()
 	if err != nil {
 		return err
+	}
+	if found, isFound := m.findWholeCopy(path, file, info.Size()); isFound {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.wholeCopies = append(m.wholeCopies, found)
+		return nil
 	}
 	var pairs errgroup.Group
 	pairs.SetLimit(pairConcurrency)
@@ -182,8 +192,8 @@ func isErased(content io.Reader) bool {
 	}
 }
 
-// finishPair combines the cluster's answer in result with what the indexes in the input say.
-func (m *importer) finishPair(ctx context.Context, result Result) {
+// getFinalOutcome combines the cluster's answer in result with what the indexes in the input say.
+func (m *importer) getFinalOutcome(result Result) Outcome {
 	indexOutcome := m.indexOutcomes[result.Pair.ID]
 	if result.Outcome != Failed && indexOutcome == Restorable || result.Outcome == Unknown && indexOutcome == Deleted {
 		result.Outcome = indexOutcome
@@ -191,7 +201,11 @@ func (m *importer) finishPair(ctx context.Context, result Result) {
 	if result.Outcome == Deleted && m.unrestorableIDs[result.Pair.ID] {
 		result.Outcome = Unknown
 	}
-	if result.Outcome == Unknown {
+	return result.Outcome
+}
+
+func (m *importer) finishPair(ctx context.Context, result Result) {
+	if result.Outcome = m.getFinalOutcome(result); result.Outcome == Unknown {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.unknownResults[result.Pair.ID] = append(m.unknownResults[result.Pair.ID], result)

@@ -4,15 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/node/store"
 )
 
 // maxDirectoryDepth ends a cycle of symbolic links.
 const maxDirectoryDepth = 16
+
+// backupFilePattern matches the names of backups and of compressed segments, in which a scan may find no pair.
+var backupFilePattern = regexp.MustCompile(`(?i)\.(tar|tgz|txz|zip|7z|segment|archive)(\.|$)`)
 
 // inputs is the files and the index directories of an import.
 type inputs struct {
@@ -59,7 +64,7 @@ func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int, isOptional b
 	case !info.IsDir() && !info.Mode().IsRegular():
 		return fmt.Errorf("%s is neither a regular file nor a directory", path)
 	case !info.IsDir():
-		i.filePaths, i.isOptional[path] = append(i.filePaths, path), isOptional
+		i.filePaths, i.isOptional[path] = append(i.filePaths, path), isOptional && !mayHavePairs(fileSystem.PathBase(path))
 		return nil
 	}
 	names, err := fileSystem.List(path)
@@ -78,22 +83,39 @@ func (i *inputs) addPath(fileSystem vfs.FS, path string, depth int, isOptional b
 	}
 	isStore, storeParentName := store.IsStoreDirectory(names), findStoreParent(fileSystem, path)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		isChildOptional := isOptional
+		childPath, isChildOptional := fileSystem.PathJoin(path, name), isOptional
 		switch {
 		case isIndex && store.IsIndexFile(name), isStore && store.IsDisposable(name), storeParentName != "" && name == "identity":
-			continue
+			if isChildOptional = true; !containsDataFile(fileSystem, childPath, depth+1) {
+				continue
+			}
 		case isStore:
 			isChildOptional = !store.HasContent(name)
 		case storeParentName != "":
 			isChildOptional = name != storeParentName
 		case isIndex:
-			isChildOptional = !store.HasContent(name) && !store.IsPairFile(name)
+			isChildOptional = !store.HasContent(name)
 		}
-		if err := i.addPath(fileSystem, fileSystem.PathJoin(path, name), depth+1, isChildOptional); err != nil {
+		if err := i.addPath(fileSystem, childPath, depth+1, isChildOptional); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func mayHavePairs(name string) bool {
+	return store.IsPairFile(name) || backupFilePattern.MatchString(name)
+}
+
+// containsDataFile reports whether path, or an entry below it, has the name of a whole copy or of a file with pairs.
+func containsDataFile(fileSystem vfs.FS, path string, depth int) bool {
+	if _, err := blob.ParseID(fileSystem.PathBase(path)); err == nil || mayHavePairs(fileSystem.PathBase(path)) {
+		return true
+	}
+	names, _ := fileSystem.List(path) // It fails for a file, and for the identity of another user.
+	return depth < maxDirectoryDepth && slices.ContainsFunc(names, func(name string) bool {
+		return containsDataFile(fileSystem, fileSystem.PathJoin(path, name), depth+1)
+	})
 }
 
 // findStoreParent returns the entry of a node's directory or data directory that leads to its store, or "" for any other
