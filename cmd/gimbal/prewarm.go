@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -23,8 +24,14 @@ import (
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
-// prewarmLookupCount blobs are looked up at a time.
-const prewarmLookupCount = 16
+const (
+	// prewarmLookupCount blobs are looked up at a time.
+	prewarmLookupCount = 16
+	// releaseLookupTimeout limits the lookups of a release without --site, which must work while the nodes are down.
+	releaseLookupTimeout = 20 * time.Second
+)
+
+var errIsSite = errors.New("is a site: pass --site to include its files")
 
 type prewarmCommand struct {
 	operatorFlags
@@ -85,22 +92,85 @@ func (c *prewarmCommand) Run(ctx context.Context, g *globals) error {
 // completeBlobs adds the files of sites to blobs, and describes all of them unless they are released.
 func (c *prewarmCommand) completeBlobs(ctx context.Context, self *identity.Identity, client *control.Client, blobs map[blob.ID]membership.Prewarm) error {
 	current, err := client.GetCommittee(ctx)
-	if err == nil && c.Site {
-		if err = c.describeBlobs(ctx, self, current, blobs); err == nil {
-			err = addSiteFiles(ctx, self, client, current, blobs)
+	switch {
+	case err != nil:
+		return err
+	case c.Duration <= 0 && c.Site:
+		return c.completeRelease(ctx, self, client, current, blobs)
+	case c.Duration <= 0:
+		ctx, cancel := context.WithTimeout(ctx, min(releaseLookupTimeout, c.Timeout/2))
+		defer cancel()
+		if err = c.completeRelease(ctx, self, client, current, blobs); err != nil && !errors.Is(err, errIsSite) {
+			fmt.Fprintln(os.Stderr, "gimbal: warning: if an ID is that of a site, its files stay prewarmed:", err)
+			return nil
+		}
+		return err
+	case c.Site:
+		if err := describeLiveBlobs(ctx, self, current, blobs, true); err != nil {
+			return err
+		} else if err := addSiteFiles(ctx, self, client, current, blobs); err != nil {
+			return err
 		}
 	}
-	switch {
-	case err != nil || c.Duration <= 0:
-		return err
-	case len(blobs) > control.MaxPrewarmCount:
+	if len(blobs) > control.MaxPrewarmCount {
 		return fmt.Errorf("%d blobs would be prewarmed, expected at most %d", len(blobs), control.MaxPrewarmCount)
 	}
-	return c.describeBlobs(ctx, self, current, blobs)
+	return describeLiveBlobs(ctx, self, current, blobs, c.Site)
 }
 
-// describeBlobs sets the size and the audience of each blob, from the reference that lives longest.
-func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm) error {
+// completeRelease adds the files of sites to blobs. A deleted site has no manifest that names them, so an absent blob adds all
+// prewarmed blobs that are absent.
+func (c *prewarmCommand) completeRelease(
+	ctx context.Context, self *identity.Identity, client *control.Client, current *committee.Committee, blobs map[blob.ID]membership.Prewarm,
+) error {
+	liveBlobs := maps.Clone(blobs)
+	absentIDs, err := describeBlobs(ctx, self, current, liveBlobs, c.Site)
+	if err != nil {
+		return err
+	}
+	if c.Site && len(liveBlobs) > 0 {
+		if err := addSiteFiles(ctx, self, client, current, liveBlobs); err != nil {
+			return err
+		}
+		maps.Copy(blobs, liveBlobs)
+	}
+	if len(absentIDs) == 0 {
+		return nil
+	}
+	prewarms, err := client.GetPrewarms(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range absentIDs {
+		if _, isPrewarmed := prewarms[id]; c.Site && !isPrewarmed {
+			return newAbsentBlobError(id)
+		}
+	}
+	absentIDs, err = describeBlobs(ctx, self, current, prewarms, true)
+	for _, id := range absentIDs {
+		blobs[id] = membership.Prewarm{}
+	}
+	return err
+}
+
+func newAbsentBlobError(id blob.ID) error {
+	return fmt.Errorf("blob %s is absent, deleted or expired", id)
+}
+
+// describeLiveBlobs is describeBlobs, but fails for an absent blob.
+func describeLiveBlobs(ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm, allowsSites bool) error {
+	absentIDs, err := describeBlobs(ctx, self, current, blobs, allowsSites)
+	if err == nil && len(absentIDs) > 0 {
+		return newAbsentBlobError(absentIDs[0])
+	}
+	return err
+}
+
+// describeBlobs sets the size and the audience of each blob, from the reference that lives longest. It moves the blobs without a
+// live reference to absentIDs.
+func describeBlobs(
+	ctx context.Context, self *identity.Identity, current *committee.Committee, blobs map[blob.ID]membership.Prewarm, allowsSites bool,
+) (absentIDs []blob.ID, _ error) {
 	endpoint := newNodeEndpoint(self, current)
 	defer endpoint.Close()
 	lister, getTime := inventory.NewReferenceLister(endpoint), inventory.SampleNodeClock(ctx, endpoint, current)
@@ -120,23 +190,26 @@ func (c *prewarmCommand) describeBlobs(ctx context.Context, self *identity.Ident
 					selected = &record
 				}
 			})
+			mutex.Lock()
+			defer mutex.Unlock()
 			switch {
 			case err != nil:
 				return fmt.Errorf("look up blob %s: %w", id, err)
 			case selected == nil:
-				return fmt.Errorf("blob %s is absent, deleted or expired", id)
-			case !hasOtherName && !c.Site: // One such name proves nothing, since any owner may give it to its reference.
-				return fmt.Errorf("%s is a site: pass --site to load its files", id)
+				delete(blobs, id)
+				absentIDs = append(absentIDs, id)
+				return nil
+			case !hasOtherName && !allowsSites: // One such name proves nothing, since any owner may give it to its reference.
+				return fmt.Errorf("%s %w", id, errIsSite)
 			}
 			prewarm := membership.Prewarm{Size: selected.Size}
 			if !isPublic {
 				prewarm.Audience = selected.Reference.Owner
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
 			blobs[id] = prewarm
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	return absentIDs, err
 }

@@ -56,6 +56,15 @@ func (c *Client) Prewarm(ctx context.Context, request PrewarmRequest) (progress 
 	return progress, err
 }
 
+// GetPrewarms returns membership.Policy.Prewarms.
+func (c *Client) GetPrewarms(ctx context.Context) (map[blob.ID]membership.Prewarm, error) {
+	stored, err := c.getStoredSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return stored.policy.Prewarms, nil
+}
+
 // GetFillAddresses returns membership.RoutingState.FillAddresses.
 func (c *Client) GetFillAddresses(ctx context.Context) (map[string]string, error) {
 	return fillAddressesEndpoint.callWithRetries(ctx, c, struct{}{})
