@@ -54,7 +54,8 @@ func (p *planner) selectNodes() (membershipChange, error) {
 	if p.input.Previous == nil {
 		return membershipChange{}, nil
 	}
-	change.baseWeight += vacantWeight
+	// So does the weight that the operator has added to the serving nodes, which baseWeight includes.
+	change.baseWeight += max(vacantWeight-p.sumAddedWeights(), min(vacantWeight, 0))
 	for _, index := range p.getIndexes(request.Join) {
 		p.addJoiningNode(&change, index)
 	}
@@ -81,6 +82,16 @@ func (p *planner) sumDrainedWeights() (weight int) {
 		}
 	}
 	return weight
+}
+
+// sumAddedWeights returns by how much the weight of the nodes that keep serving has grown since the previous committee, or 0.
+func (p *planner) sumAddedWeights() (weight int) {
+	for _, index := range p.findNodes(func(node *plannedNode) bool { return node.wasServing && node.isServing }) {
+		if previous, wasMember := p.input.Previous.GetMember(p.members[index].ID); wasMember {
+			weight += p.members[index].Weight - previous.Weight
+		}
+	}
+	return max(weight, 0)
 }
 
 // addJoiningNode makes a node serve, and reports whether it could and was not yet listed.
