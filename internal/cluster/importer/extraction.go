@@ -30,11 +30,12 @@ func (m *importer) finishUnknownBlobs(ctx context.Context) {
 		}
 		outcome, threshold := Unknown, m.params.GetDecodeThreshold()
 		var err error
-		if m.extractedIDs[id] {
+		switch {
+		case m.extractedIDs[id]:
 			outcome = Extracted
-		} else if len(sources) < threshold {
+		case len(sources) < threshold:
 			err = fmt.Errorf("the input has %d of the %d shards that decode it", len(sources), threshold)
-		} else if m.OutputDirectory != "" {
+		case m.OutputDirectory != "":
 			if outcome, err = Extracted, codecError; err == nil {
 				err = m.writeOutputFile(id, func(output io.Writer) error {
 					return m.decodeBlob(codec, slices.Collect(maps.Values(sources))[:threshold], output)
