@@ -77,7 +77,7 @@ func HasContent(name string) bool {
 }
 
 // IsDisposable reports whether the entry name of a store's directory is one that the store creates, and that has no
-// usable pair or record. "copies" is that of the node's copy store.
+// usable pair or record. "copies" is that of the node's copy store, whose files have the content of blobs.
 func IsDisposable(name string) bool {
 	return slices.Contains([]string{lockName, reserveDirectoryName, damagedDirectoryName, partialArchiveName, "copies"}, name)
 }
