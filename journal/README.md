@@ -194,5 +194,6 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Idle S3 catalogs and the parts of ended uploads (model-tested)](reviews/s3-idle-catalogs-and-parts.md)
 - [S3's former primaries, late writes and parallel tools (model-tested)](reviews/s3-former-primaries-and-late-writes.md)
 - [The last fixes, and a last record of requests (model-tested)](reviews/last-fixes.md)
+- [The core under faults, and under the race detector (model-tested)](reviews/core-under-faults-and-race-detector.md)
 - [S3 behind a pooler and with wrong clocks, and slow deletions behind nginx (model-tested)](reviews/poolers-clocks-and-slow-deletions.md)
 - [The operator's recovery tools, and the upgrade with a rollback (model-tested)](reviews/operator-recovery-and-rollback.md)
