@@ -17,6 +17,9 @@ import (
 	"github.com/vanterra/gimbal/internal/blob"
 )
 
+// ErrNotSigned means that a committee or another document is damaged, or belongs to another cluster.
+var ErrNotSigned = errors.New("not signed by the cluster key")
+
 const (
 	// MaxEncodedSize limits a signed committee, both compressed and decompressed.
 	MaxEncodedSize = 16 << 20
@@ -158,14 +161,14 @@ func Parse(signed []byte, clusterKey ed25519.PublicKey) (*Committee, error) {
 	}
 	var outer envelope
 	if err := codec.Unmarshal(signed, &outer); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("committee is %w: %w", ErrNotSigned, err)
 	}
 	verified, err := outer.SignedHeader.verifySignature(clusterKey)
 	if err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(outer.CompressedBody) != verified.BodyHash {
-		return nil, errors.New("committee body does not match its signed hash")
+		return nil, fmt.Errorf("committee body does not match its signed hash, so it is %w", ErrNotSigned)
 	}
 	encodedBody, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(outer.CompressedBody)), MaxEncodedSize))
 	if err != nil {
@@ -188,7 +191,7 @@ func (s signedHeader) verifySignature(clusterKey ed25519.PublicKey) (header, err
 		return header{}, fmt.Errorf("cluster key has %d bytes, expected %d", len(clusterKey), ed25519.PublicKeySize)
 	}
 	if !clusterKey.Equal(s.ClusterKey) || !ed25519.Verify(clusterKey, append([]byte(headerDomain), s.Header...), s.Signature) {
-		return header{}, errors.New("committee is not signed by the cluster key")
+		return header{}, fmt.Errorf("committee is %w", ErrNotSigned)
 	}
 	var decoded header
 	if err := codec.Unmarshal(s.Header, &decoded); err != nil {

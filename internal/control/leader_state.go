@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/base/wait"
 	"github.com/vanterra/gimbal/internal/blob"
 	"github.com/vanterra/gimbal/internal/committee"
@@ -64,19 +63,15 @@ func loadLeaderState(ctx context.Context, config Config) (*leaderState, error) {
 	loadContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	data, version, err := config.StateStore.Load(loadContext)
-	var documents membership.Documents
-	if err == nil && version != 0 {
-		err = codec.Unmarshal(data, &documents)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
-	loaded, _, err := parseSnapshot(documents, l.publicKey)
+	loaded, err := parseStoredState(data, l.publicKey, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("parse the stored state: %w", err)
 	}
 	loaded.genesis, l.storeVersion = config.Genesis, version
-	loaded.policyHistory = loaded.policyHistory.WithPolicy(documents.Policy)
+	loaded.policyHistory = loaded.policyHistory.WithPolicy(loaded.documents.Policy)
 	l.publishLocked(loaded)
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	config.Logger.Info("leading; collecting state from the nodes", "stored_epoch", loaded.getEpoch())

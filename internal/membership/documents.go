@@ -47,11 +47,11 @@ func SignDocument(key ed25519.PrivateKey, document Document) []byte {
 func ParseDocument[T Document](signed []byte, key ed25519.PublicKey) (T, error) {
 	var document T
 	if len(signed) < ed25519.SignatureSize {
-		return document, fmt.Errorf("%T has %d bytes, fewer than a signature", document, len(signed))
+		return document, fmt.Errorf("%T has %d bytes, fewer than a signature, so it is %w", document, len(signed), committee.ErrNotSigned)
 	}
 	signature, payload := signed[:ed25519.SignatureSize], signed[ed25519.SignatureSize:]
 	if !ed25519.Verify(key, append([]byte(document.getDomain()), payload...), signature) {
-		return document, fmt.Errorf("%T is not signed by the cluster key", document)
+		return document, fmt.Errorf("%T is %w", document, committee.ErrNotSigned)
 	}
 	err := codec.UnmarshalSigned(payload, &document)
 	return document, err
