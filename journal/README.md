@@ -197,3 +197,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The core under faults, and under the race detector (model-tested)](reviews/core-under-faults-and-race-detector.md)
 - [S3 behind a pooler and with wrong clocks, and slow deletions behind nginx (model-tested)](reviews/poolers-clocks-and-slow-deletions.md)
 - [The operator's recovery tools, and the upgrade with a rollback (model-tested)](reviews/operator-recovery-and-rollback.md)
+- [Erasures in lost+found, an edge's pings, deferred builds and readiness (model-tested)](reviews/lost-found-pings-and-readiness.md)
