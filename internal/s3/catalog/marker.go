@@ -20,7 +20,7 @@ const (
 	maxMarkerJitter = markerSpacing - 1<<16/4
 )
 
-// GetMarker returns the first replica of the marker that the catalog named together with c. The outbox has only that one.
+// GetMarker returns the first replica of the marker that the catalog named together with c.
 func (c *Checkpoint) GetMarker() Reference {
 	return ListMarkerReplicas(Reference{Name: c.Name + "/" + strconv.FormatInt(c.markerNumber, 10), Owner: RecordOwner})[0]
 }
@@ -59,8 +59,8 @@ func (c *Checkpoint) HasLaterMarker(earlier *Checkpoint) bool {
 func (c *Catalog) ReplaceMarker(ctx context.Context, current, next *Checkpoint) (entries []Entry, err error) {
 	err = c.runTransaction(ctx, func(t *transaction) error {
 		rowCount, err := t.countChanges("UPDATE catalog_state SET marker_number = $3"+whereCheckpointIsCurrent, current.Name, current.markerNumber, next.markerNumber)
-		if marker := current.GetMarker(); rowCount > 0 {
-			err = t.queueTombstone(-1, marker.Name, marker)
+		if rowCount > 0 {
+			err = t.queueMarkerTombstones(current.GetMarker())
 		} else if err == nil {
 			err = t.requireReplication()
 		}
@@ -70,4 +70,14 @@ func (c *Catalog) ReplaceMarker(ctx context.Context, current, next *Checkpoint) 
 		return err
 	})
 	return entries, err
+}
+
+// queueMarkerTombstones queues a majority of the replicas of marker, because an instance of d74b435e ends only the one that an entry names.
+func (t *transaction) queueMarkerTombstones(marker Reference) error {
+	for _, replica := range ListMarkerReplicas(marker)[:markerReplicaCount/2+1] {
+		if err := t.queueTombstone(-1, marker.Name, replica); err != nil {
+			return err
+		}
+	}
+	return nil
 }

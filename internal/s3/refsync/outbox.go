@@ -48,13 +48,13 @@ func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) er
 		}
 	}()
 	for _, isTombstone := range []bool{true, false} {
-		// The adds of one grant need one request.
+		// The adds of one grant need one request, and the entries of one marker one majority.
 		results, group := map[catalog.Reference]*error{}, new(errgroup.Group)
 		group.SetLimit(EntryConcurrency)
 		for _, entry := range entries {
-			if entry.IsTombstone == isTombstone && results[entry.Grant] == nil {
+			if key := getResultKey(entry); entry.IsTombstone == isTombstone && results[key] == nil {
 				result := new(error)
-				results[entry.Grant] = result
+				results[key] = result
 				group.Go(func() error {
 					*result = o.executeEntry(ctx, entry)
 					return *result
@@ -63,7 +63,7 @@ func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) er
 		}
 		err := group.Wait()
 		for _, entry := range entries {
-			if result := results[entry.Grant]; entry.IsTombstone == isTombstone && (*result == nil || errors.Is(*result, ErrBlobDeleted)) {
+			if result := results[getResultKey(entry)]; entry.IsTombstone == isTombstone && (*result == nil || errors.Is(*result, ErrBlobDeleted)) {
 				done = append(done, entry)
 			}
 		}
@@ -72,6 +72,14 @@ func (o *Outbox) ExecuteEntries(ctx context.Context, entries []catalog.Entry) er
 		}
 	}
 	return nil
+}
+
+// getResultKey returns the same reference for all replicas of a marker.
+func getResultKey(entry catalog.Entry) catalog.Reference {
+	if replicas := catalog.ListMarkerReplicas(entry.Grant); replicas != nil {
+		return replicas[0]
+	}
+	return entry.Grant
 }
 
 func (o *Outbox) executeEntry(ctx context.Context, entry catalog.Entry) error {
