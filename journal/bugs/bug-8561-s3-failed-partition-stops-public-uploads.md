@@ -7,5 +7,8 @@
   The next marker is the first whose lookup succeeds, and a new checkpoint keeps its partitions.
 - **Tests:** `TestS3PublicUploadSucceedsWhileAnotherPartitionRefusesWrites`, `TestEndOfAMarkerIsFoundWhicheverPartitionHasFailed`, `TestMarkersAndCheckpointsAdvanceBesideSeveralFailedPartitions`, `TestMarkerWithoutAMajorityProvesNothing`.
   The script's three nodes can leave every partition intact, so a copy kills nodes until uploads fail. With about a third of the partitions down, 23, 24, 27 and 26 of 40 private uploads succeeded in four runs, and 17, 22, 23 and 0 public ones.
-- **Cost:** A replacement leaves two tombstones instead of one, and takes four concurrent lookups instead of one. A check takes one more. This was not timed.
-- **Remainder:** The last run is [bug 8620](bug-8620-s3-marker-in-two-failed-partitions.md). An instance of d74b435e that takes a marker over from the outbox ends only its first replica, which a lookup misses if that is slow. Its own grants end no marker either.
+- **Cost:** A replacement leaves two tombstones instead of one, and takes four concurrent lookups instead of one. A check takes one more.
+  In three alternating runs on 4 nodes with SQLite and busy cores, the median public upload of 1 kB took 31.5, 52.1 and 36.0 ms, against 27.1, 50.9 and 35.7 ms at 8ba071f7 (`verify-markers-upload-time`).
+  400 uploads by 32 clients took 2.0, 2.4 and 1.7 s, against 1.7, 3.0 and 1.7 s. Before the fix of bug 8730, the medians were 34.5, 31.1 and 31.8 ms, against 28.7, 28.4 and 30.0 ms.
+- **Remainder:** The last run is [bug 8620](bug-8620-s3-marker-in-two-failed-partitions.md). An instance of d74b435e ended only one replica of a marker ([bug 8730](bug-8730-s3-previous-release-ends-one-replica.md)). Its own grants end no marker.
+  The unreleased 8ba071f7 gives a marker another blob ID, so [neither build finds the other's tombstones](../reviews/s3-marker-replicas.md).
