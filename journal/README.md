@@ -199,3 +199,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The operator's recovery tools, and the upgrade with a rollback (model-tested)](reviews/operator-recovery-and-rollback.md)
 - [Erasures in lost+found, an edge's pings, deferred builds and readiness (model-tested)](reviews/lost-found-pings-and-readiness.md)
 - [The replicas of S3 markers, and the listing without a quorum (model-tested)](reviews/s3-marker-replicas.md)
+- [The fixes for S3 during a loss, behind a pooler and with wrong clocks (model-tested)](reviews/s3-losses-poolers-and-clocks-fixes.md)
