@@ -19,9 +19,10 @@ type epochStarter struct {
 	prober    *prober
 	scheduler *rotationScheduler
 
-	// examinedSequence is that of the latest replicated snapshot on which advanceEpoch has acted, and settingSequence that of
-	// the latest commit of editSetting.
-	examinedSequence, settingSequence atomic.Uint64
+	// examinedSequence is that of the latest replicated snapshot on which advanceEpoch has acted.
+	examinedSequence atomic.Uint64
+	// latestSetting is nil before the first commit of editSetting.
+	latestSetting atomic.Pointer[settingCommit]
 }
 
 // advanceEpoch starts an epoch in two steps, with a quorum of checkpoint replicas between them: it

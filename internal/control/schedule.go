@@ -69,6 +69,14 @@ func (c *Controller) SetMaintenance(ctx context.Context, maintenance Maintenance
 	})
 }
 
+// settingCommit describes a commit of editSetting.
+type settingCommit struct {
+	sequence uint64
+	// deadline ends the wait of all calls that follow it. With a timeout of its own, each would commit in turn, and
+	// prevent the replication for which the next one waits.
+	deadline time.Time
+}
+
 // editSetting is editState for the calls that can arrive in a stream. Each restarts the count of checkpoint replicas, for which
 // epochs wait. So the calls that follow one wait until advanceEpoch has examined it, and then proceed together.
 func (c *Controller) editSetting(ctx context.Context, duration time.Duration, edit func(next *snapshot, endTime time.Time) error) error {
@@ -76,12 +84,14 @@ func (c *Controller) editSetting(ctx context.Context, duration time.Duration, ed
 	if err != nil {
 		return err
 	}
-	sequence := t.epochs.settingSequence.Load()
-	if _, err := t.pollUntil(ctx, maxSettingDelay, func() bool { return t.epochs.examinedSequence.Load() >= sequence }); err != nil {
-		return err
+	if previous := t.epochs.latestSetting.Load(); previous != nil {
+		isExamined := func() bool { return t.epochs.examinedSequence.Load() >= previous.sequence }
+		if _, err := t.pollUntil(ctx, time.Until(previous.deadline), isExamined); err != nil {
+			return err
+		}
 	}
 	if err = c.editState(ctx, duration, edit); err == nil {
-		t.epochs.settingSequence.Store(t.getSnapshot().sequence)
+		t.epochs.latestSetting.Store(&settingCommit{sequence: t.getSnapshot().sequence, deadline: time.Now().Add(maxSettingDelay)})
 	}
 	return err
 }

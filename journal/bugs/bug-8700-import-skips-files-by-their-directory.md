@@ -6,4 +6,4 @@
 - **Fix.** Such a directory is read if it has a file with the name of a segment, an archive, a backup or a whole copy. A file with one of the first three names must have a pair, wherever it lies.
 - **Test.** `TestImportReadsSegmentsInAnyDirectory`, `TestImportReportsASegmentWithoutPairsInAnyDirectory`.
 - **Cost.** An unrelated tar or zip file beside a store fails the command. Name the store itself then.
-- **Not covered,** by the code. A compressed file beside a store with no such name counts as a log. If a compressor leaves some pairs of a backup verbatim, the others are not noticed.
+- **Later.** [Bug 8750](bug-8750-import-skips-compressed-backup.md) also recognises a compressed file by its content.

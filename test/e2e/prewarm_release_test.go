@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 // Bug 8704.
@@ -25,4 +27,13 @@ func TestPrewarmReleasesTheFilesOfASite(t *testing.T) {
 		requireFailure(t, "absent", "prewarm", deletedID, "--site", "--duration=0s", "--dir", c.directory)
 	}
 	require.Equal(t, "Released 3 blobs\n", c.runOperatorCommand(t, "prewarm", liveID, "--site", "--duration=0s"))
+}
+
+func TestPrewarmReleasesABlockedSite(t *testing.T) {
+	knownbug.ExpectFailure(t, 8753)
+	c := startCluster(t, t.TempDir(), smallClusterFlags...)
+	siteID := c.newCommandCaller(t, "studio").requireSuccess(t, "site", "put", writeTree(t, map[string]string{"a": "a", "b": "b"}), "--visibility=private")[:64]
+	c.runOperatorCommand(t, "prewarm", siteID, "--site")
+	c.runOperatorCommand(t, "block", siteID)
+	require.Equal(t, "Released 3 blobs\n", c.runOperatorCommand(t, "prewarm", siteID, "--site", "--duration=0s"))
 }

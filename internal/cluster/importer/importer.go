@@ -175,7 +175,12 @@ func (m *importer) importFile(ctx context.Context, path string, isOptional bool)
 			break
 		}
 	}
-	if _ = pairs.Wait(); pairCount == 0 && !isOptional && !isErased(io.NewSectionReader(file, 0, info.Size())) {
+	_ = pairs.Wait()
+	// A compressor leaves only some pairs verbatim, so pairCount proves nothing about the others.
+	if isLog := isOptional && logNamePattern.MatchString(m.FS.PathBase(path)); !isLog && isCompressed(file) {
+		return errCompressed
+	}
+	if pairCount == 0 && !isOptional && !isErased(io.NewSectionReader(file, 0, info.Size())) {
 		return fmt.Errorf("it has no sliver pair of a cluster with %d shards and %d partitions", m.params.ShardCount, m.params.PartitionCount)
 	}
 	return readError

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/vanterra/gimbal/internal/node/store"
 	"github.com/vanterra/gimbal/internal/wire"
 )
+
+var errNoOwnerAnswered = errors.New("it is a whole copy, and no owner has answered whether its blob is deleted")
 
 // wholeCopy is a file of a node's copy store. After a loss, it can have the only decodable content of its blob.
 type wholeCopy struct {
@@ -49,7 +52,9 @@ func (m *importer) finishWholeCopies(ctx context.Context) {
 	copies.SetLimit(fileConcurrency * pairConcurrency)
 	for _, source := range m.wholeCopies {
 		copies.Go(func() error {
-			if err := m.checkCopyIsRedundant(ctx, source); err != nil && ctx.Err() == nil {
+			if err := m.checkCopyIsRedundant(ctx, source); errors.Is(err, errNoOwnerAnswered) && ctx.Err() == nil {
+				m.reportResult(Result{Path: source.path, Outcome: Failed, Err: err})
+			} else if err != nil && ctx.Err() == nil {
 				m.extractWholeCopy(source, err)
 			}
 			return nil
@@ -60,17 +65,23 @@ func (m *importer) finishWholeCopies(ctx context.Context) {
 
 // checkCopyIsRedundant returns nil if the blob of source is deleted, or if its owners have enough pairs to decode it.
 func (m *importer) checkCopyIsRedundant(ctx context.Context, source wholeCopy) error {
-	presentCount, threshold := 0, m.params.GetDecodeThreshold()
+	presentCount, failedCount, threshold := 0, 0, m.params.GetDecodeThreshold()
 	for sliverIndex := 0; sliverIndex < m.params.ShardCount && ctx.Err() == nil; sliverIndex++ {
 		pair := store.FilePair{ID: source.id, Shard: m.params.GetShard(source.id, sliverIndex), Layout: blob.Layout{Params: m.params, Size: source.size}}
 		outcome := m.getFinalOutcome(m.offerPair(ctx, source.path, pair, nil))
 		if outcome == Present {
 			presentCount++
 		}
+		if outcome == Failed {
+			failedCount++
+		}
 		// The import is incomplete anyway while a blob is Restorable.
 		if presentCount == threshold || outcome == Deleted || outcome == Restorable {
 			return nil
 		}
+	}
+	if failedCount == m.params.ShardCount {
+		return errNoOwnerAnswered
 	}
 	return fmt.Errorf("it is a whole copy, and the cluster has confirmed %d of the %d shards that decode its blob", presentCount, threshold)
 }
