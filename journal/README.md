@@ -200,3 +200,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [Erasures in lost+found, an edge's pings, deferred builds and readiness (model-tested)](reviews/lost-found-pings-and-readiness.md)
 - [The replicas of S3 markers, and the listing without a quorum (model-tested)](reviews/s3-marker-replicas.md)
 - [The fixes for S3 during a loss, behind a pooler and with wrong clocks (model-tested)](reviews/s3-losses-poolers-and-clocks-fixes.md)
+- [A damaged stored state, imports and streams of changes (model-tested)](reviews/stored-state-imports-and-change-streams.md)
