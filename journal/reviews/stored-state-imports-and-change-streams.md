@@ -7,10 +7,10 @@ A test of the fixes of bugs 8600, 8641, 8660 and 8700 to 8706, at cd7b8523, on t
 - **Stored state (8706).** A leader discards no state of d74b435e. It refuses, and keeps, a state beside another cluster's key or a replaced key file.
   After a discard, a gateway's revocation and every acknowledged block held, also those made while half or all of the nodes were down.
   A block was lost that no node or gateway had received, and whose command had failed for that reason.
-- **Imports.** An ordinary disk with whole copies or a rotated log exits with 0. No deleted blob is extracted while the nodes answer.
+- **Imports.** An ordinary disk with whole copies or a rotated log exits with 0, and so does one in the lean layout. No deleted blob is extracted while the nodes answer.
   Three of the four tests of bugs 8700 and 8703 fail without their fix, and the fourth checks that nothing is extracted needlessly.
 - **The script of bug 8703.** `final-operator-import-extracts-whole-copy` is a fair replacement. It adds the runbook's upload, and then requires status 0 and at least one recovered blob, which the original did not.
-- **Streams.** Epochs start during a stream of `layout set` or `nodes weigh`. Maintenance calls succeed through a pause of all nodes.
+- **Streams.** Epochs start during a stream of `layout set`, `nodes weigh` or enrollments. Maintenance calls succeed through a pause of all nodes.
 - **Listings (8600).** A gateway whose clock stepped by 1 s, an hour either way or 30 days called both live references live in 150 of 150 listings.
   By the code, the guard of `delete --all` overlooks only a reference that expires within 2 s.
 - The scripts of bugs 8701, 8702 and 8705 pass. That run of 8701 had no timeout of nginx, so it did not reach the fallback.
@@ -27,4 +27,4 @@ A test of the fixes of bugs 8600, 8641, 8660 and 8700 to 8706, at cd7b8523, on t
 
 ## Not tried
 
-Streams of enrollments, which wait for the same condition as bug 8754. Imports in the lean layout. New faults behind nginx.
+Over 3 enrollments a second, which wait for the same condition as bug 8754. New faults behind nginx.
