@@ -67,8 +67,9 @@ func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, e
 	return referenceCount, err
 }
 
-// CountGarbage returns the number of references that were released by cutoff, are claimed for it, or wait for a move.
+// CountGarbage returns the number of references that were released by cutoff, are claimed for it, or wait for a move. A claim that
+// precedes the query can have a cutoff that is later by up to readTimeout.
 func (c *Catalog) CountGarbage(ctx context.Context, cutoff time.Time) (int64, error) {
 	return c.countRows(ctx, `SELECT (SELECT count(*) FROM garbage WHERE released_at <= $1) + (SELECT count(*) FROM retention_moves
-		JOIN garbage USING (reference, blob_id) WHERE released_at > $1)`, cutoff.Add(ClaimDuration))
+		JOIN garbage USING (reference, blob_id) WHERE released_at > $1)`, cutoff.Add(ClaimDuration+readTimeout))
 }
