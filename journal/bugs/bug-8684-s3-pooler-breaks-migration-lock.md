@@ -5,4 +5,4 @@
 - **Cause:** goose locks a session, and the pooler ran the lock, the migrations and the unlock in different ones.
 - **Fix:** An open transaction on another connection holds the same advisory lock, so it also excludes a migration by d74b435e.
 - **Test:** `TestConcurrentMigrationsNeedNoSessionLock`.
-- **Cost:** A migration uses two connections.
+- **Cost:** A migration used two connections, until the fix of [bug 8743](bug-8743-s3-migration-needs-two-connections.md).

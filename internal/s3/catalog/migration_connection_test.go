@@ -7,14 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/s3/catalog/catalogtest"
 )
 
-// The limit of the writer's pool stands in for that of a pooler.
+// Bug 8743. The limit of the writer's pool stands in for that of a pooler.
 func TestMigrationNeedsOnlyOneConnection(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 8743)
 	location := catalogtest.StartPostgres(t, "fsync=on")
 	c, err := OpenKeys(t.Context(), location)
 	require.NoError(t, err)

@@ -36,7 +36,7 @@ func lockFile(path string) (io.Closer, error) {
 func (c *Catalog) migrateSchema(ctx context.Context, location string, usesObjects bool) error {
 	dialect, options := goose.DialectSQLite3, []goose.ProviderOption(nil)
 	if c.isPostgres {
-		dialect, options = goose.DialectPostgres, append(options, goose.WithSessionLocker(&migrationLocker{pool: c.writer}))
+		dialect, options = goose.DialectPostgres, append(options, goose.WithSessionLocker(migrationLocker{}))
 	} else {
 		// goose has no lock for SQLite, and the first change to WAL mode can fail without waiting for busy_timeout.
 		migrationLock, err := lockFile(location + "-lock")
@@ -66,14 +66,17 @@ func (c *Catalog) applyMigrations(
 	if err != nil {
 		return err
 	}
-	current, supported, err := provider.GetVersions(ctx)
-	if err == nil && current > supported {
-		return fmt.Errorf("its schema has version %d, but this release supports at most %d", current, supported)
-	} else if err == nil && current >= min(supported, lastVersion) {
-		return nil
-	}
-	for { // The transactions of running instances can delay a migration's locks.
-		if _, err := provider.UpTo(ctx, lastVersion); !isLockFailure(err) {
+	for {
+		current, supported, err := provider.GetVersions(ctx)
+		if err == nil {
+			if current > supported {
+				return fmt.Errorf("its schema has version %d, but this release supports at most %d", current, supported)
+			} else if current >= min(supported, lastVersion) {
+				return nil
+			}
+			_, err = provider.UpTo(ctx, current+1) // The lock of migrationLocker lasts for one migration.
+		}
+		if err != nil && !isLockFailure(err) { // The transactions of running instances can delay a migration's locks.
 			return err
 		}
 	}
