@@ -120,7 +120,7 @@ func newBackend(ctx context.Context, config Config, cluster *gateways, limits me
 
 // startTasks starts the work that no request waits for.
 func (b *backend) startTasks() {
-	for _, runTask := range []func(context.Context, *slog.Logger){b.committer.outbox.Run, b.collector.Run, b.migrator.Run} {
+	for _, runTask := range []func(context.Context, *slog.Logger){b.committer.outbox.Run, b.collector.Run, b.migrator.Run, b.repairDeletionRecords} {
 		b.tasks.Go(func() { runTask(b.ctx, b.Logger) })
 	}
 	b.tasks.Go(func() {

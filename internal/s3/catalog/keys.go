@@ -66,6 +66,21 @@ func (c *Catalog) ForgetDeletedKey(ctx context.Context, accessKey string) error 
 	return c.runStatement(ctx, "DELETE FROM deleted_keys WHERE access_key = $1", accessKey)
 }
 
+// RecordedKey is a key whose deletion the cluster has recorded.
+type RecordedKey struct{ AccessKey, Owner string }
+
+func (k *RecordedKey) getColumns() []any { return []any{&k.AccessKey, &k.Owner} }
+
+// AddRecordedKey adds key to those of ListRecordedKeys.
+func (c *Catalog) AddRecordedKey(ctx context.Context, key RecordedKey) error {
+	return c.runStatement(ctx, "INSERT INTO recorded_keys VALUES ($1, $2) ON CONFLICT DO NOTHING", key.AccessKey, key.Owner)
+}
+
+// ListRecordedKeys returns the keys of AddRecordedKey.
+func (c *Catalog) ListRecordedKeys(ctx context.Context) ([]RecordedKey, error) {
+	return queryRows[RecordedKey](ctx, c, "SELECT access_key, owner FROM recorded_keys")
+}
+
 // IsKeyRestored reports whether a key comes from a backup, and ConfirmKey has not been called for it.
 func (c *Catalog) IsKeyRestored(ctx context.Context, accessKey string) (bool, error) {
 	row, err := queryRow[number](ctx, c, nil, "SELECT 1 FROM restored_keys WHERE access_key = $1", accessKey)
