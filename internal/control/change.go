@@ -94,8 +94,10 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 			err = cmp.Or(t.changes.validateChange(change), err)
 		}
 	}
+	var queuedEpoch uint64
 	if err == nil {
 		err = t.commitState(func(next *snapshot) error {
+			queuedEpoch = next.getEpoch()
 			return t.runPlanner(next, func() error { return t.changes.queueChange(next, change) })
 		})
 	}
@@ -106,6 +108,12 @@ func (c *Controller) ApplyChange(ctx context.Context, change Change) (ChangeResu
 		return result, err
 	}
 	err = t.requireCondition(ctx, "the change is queued until enough nodes are up", func() bool {
+		// Later calls can keep Changes.IsDue set. Each epoch that this term signs after queuedEpoch includes change, unlike one
+		// that it merges from a node, and is final once it is checkpointed.
+		if final := t.replication.checkpointed; final != nil && final.signedEpoch > queuedEpoch && final.signedEpoch == final.getEpoch() {
+			result.Epoch = final.signedEpoch
+			return true
+		}
 		result.Epoch = t.current.getEpoch()
 		return !t.current.Changes.IsDue && (!change.isEnrollment() && len(change.Revoke) == 0 || t.replication.isEpochFinalLocked())
 	})

@@ -8,14 +8,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/membership"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 )
 
+// Bug 8754.
 func TestRevocationReturnsDuringAStreamOfWeightChanges(t *testing.T) {
-	knownbug.ExpectFailure(t, 8754)
 	const callInterval, heartbeatDelay = 100 * time.Millisecond, 200 * time.Millisecond
 	runClusterTest(t, 7, 0, nil, func(t *testing.T, c *testCluster) {
 		c.applyChange(newGatewayEnrollment("first"))
@@ -23,11 +22,12 @@ func TestRevocationReturnsDuringAStreamOfWeightChanges(t *testing.T) {
 			process.setHeartbeatEdit(func(*membership.Heartbeat) { time.Sleep(heartbeatDelay) })
 		}
 		var calls sync.WaitGroup
+		var result ChangeResult
 		var revocationError error
 		for index := range int(2 * callTimeout / callInterval) {
 			calls.Go(func() {
 				if index == 20 {
-					_, revocationError = c.controller.Load().ApplyChange(c.t.Context(), Change{IsForced: true, Revoke: []identity.Peer{{Role: identity.RoleGateway, ID: "g1"}}})
+					result, revocationError = c.controller.Load().ApplyChange(c.t.Context(), Change{IsForced: true, Revoke: []identity.Peer{{Role: identity.RoleGateway, ID: "g1"}}})
 				} else {
 					_, _ = c.controller.Load().ApplyChange(c.t.Context(), Change{Weights: map[committee.NodeID]int{"n0": 1}})
 				}
@@ -36,6 +36,9 @@ func TestRevocationReturnsDuringAStreamOfWeightChanges(t *testing.T) {
 		}
 		calls.Wait()
 		require.NoError(t, revocationError)
+		revocations := c.getSnapshot().committee.Revocations
+		require.Len(t, revocations, 1)
+		require.Equal(t, revocations[0].Epoch, result.Epoch, "the epoch of the result")
 	})
 }
 

@@ -87,6 +87,7 @@ func (e *epochStarter) startEpoch(epoch uint64) error {
 			next.History.updateConfirmations(e.observeNodes(next))
 		}
 		next.setCommittee(signed)
+		next.signedEpoch = epoch
 		e.prober.probeRound.requestedAt = time.Time{}
 		e.endSessions(next.Changes.Revoke)
 		next.Changes, next.Remainder, next.Vacancy = next.Changes.getDeferred(), getRemainder(plan), plan.Vacancy

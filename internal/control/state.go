@@ -159,6 +159,8 @@ type snapshot struct {
 	recoveryRevision uint64
 	// sequence numbers the snapshots of one term, from 1. It is not stored either.
 	sequence uint64
+	// signedEpoch is the latest epoch that this term has signed, or 0. It is not stored either.
+	signedEpoch uint64
 }
 
 // parseSnapshot verifies and decodes documents, any of which may be absent.
