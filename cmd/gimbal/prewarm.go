@@ -129,7 +129,7 @@ func (c *prewarmCommand) completeRelease(
 		return err
 	}
 	if c.Site && len(liveBlobs) > 0 {
-		if err := addSiteFiles(ctx, self, client, current, liveBlobs); err != nil {
+		if err := addReleasedSiteFiles(ctx, self, client, current, liveBlobs); err != nil {
 			return err
 		}
 		maps.Copy(blobs, liveBlobs)

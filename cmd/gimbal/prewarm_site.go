@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/gimbal/internal/base/codec"
 	"github.com/vanterra/gimbal/internal/blob"
+	"github.com/vanterra/gimbal/internal/cluster/inventory"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/control"
 	"github.com/vanterra/gimbal/internal/membership"
+	"github.com/vanterra/gimbal/internal/site"
 	"github.com/vanterra/gimbal/internal/transport/identity"
 	"github.com/vanterra/gimbal/internal/transport/rpc"
 	"github.com/vanterra/gimbal/internal/wire"
@@ -43,6 +48,59 @@ func addSiteFiles(ctx context.Context, self *identity.Identity, client *control.
 		}
 	}
 	return nil
+}
+
+// addReleasedSiteFiles is addSiteFiles for a release, which must also work for a blocked site. No gateway reads a blocked
+// manifest, so the files of that site are the prewarmed blobs that have a reference with its name.
+func addReleasedSiteFiles(
+	ctx context.Context, self *identity.Identity, client *control.Client, current *committee.Committee, blobs map[blob.ID]membership.Prewarm,
+) error {
+	blocklist, err := client.GetBlocklist(ctx)
+	if err != nil {
+		return err
+	}
+	unblocked, blockedNames := maps.Clone(blobs), map[string]bool{}
+	for id := range blobs {
+		if blocklist.Has(id) {
+			blockedNames[site.GetReferenceName(id)] = true
+			delete(unblocked, id)
+		}
+	}
+	if len(unblocked) > 0 {
+		if err := addSiteFiles(ctx, self, client, current, unblocked); err != nil {
+			return err
+		}
+		maps.Copy(blobs, unblocked)
+	}
+	if len(blockedNames) == 0 {
+		return nil
+	}
+	prewarms, err := client.GetPrewarms(ctx)
+	if err != nil {
+		return err
+	}
+	endpoint := newNodeEndpoint(self, current)
+	defer endpoint.Close()
+	lister := inventory.NewReferenceLister(endpoint)
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(prewarmLookupCount)
+	for id := range prewarms {
+		group.Go(func() error {
+			err := lister.ListBlob(ctx, current, id, func(record blob.Record, _ bool) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if blockedNames[record.Reference.Name] {
+					blobs[id] = membership.Prewarm{}
+				}
+			})
+			if err != nil {
+				return fmt.Errorf("look up blob %s: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // listSiteBlobs asks the gateways in addresses in random order, until one answers.

@@ -65,6 +65,15 @@ func (c *Client) GetPrewarms(ctx context.Context) (map[blob.ID]membership.Prewar
 	return stored.policy.Prewarms, nil
 }
 
+// GetBlocklist returns membership.Policy.Blocklist.
+func (c *Client) GetBlocklist(ctx context.Context) (membership.Blocklist, error) {
+	stored, err := c.getStoredSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return stored.policy.Blocklist, nil
+}
+
 // GetFillAddresses returns membership.RoutingState.FillAddresses.
 func (c *Client) GetFillAddresses(ctx context.Context) (map[string]string, error) {
 	return fillAddressesEndpoint.callWithRetries(ctx, c, struct{}{})

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 // Bug 8704.
@@ -29,11 +27,20 @@ func TestPrewarmReleasesTheFilesOfASite(t *testing.T) {
 	require.Equal(t, "Released 3 blobs\n", c.runOperatorCommand(t, "prewarm", liveID, "--site", "--duration=0s"))
 }
 
+// Bug 8753.
 func TestPrewarmReleasesABlockedSite(t *testing.T) {
-	knownbug.ExpectFailure(t, 8753)
+	t.Parallel()
 	c := startCluster(t, t.TempDir(), smallClusterFlags...)
-	siteID := c.newCommandCaller(t, "studio").requireSuccess(t, "site", "put", writeTree(t, map[string]string{"a": "a", "b": "b"}), "--visibility=private")[:64]
-	c.runOperatorCommand(t, "prewarm", siteID, "--site")
-	c.runOperatorCommand(t, "block", siteID)
-	require.Equal(t, "Released 3 blobs\n", c.runOperatorCommand(t, "prewarm", siteID, "--site", "--duration=0s"))
+	studio := c.newCommandCaller(t, "studio")
+	prewarmSite := func(name, visibility string) (siteID string) {
+		siteID = studio.requireSuccess(t, "site", "put", writeTree(t, map[string]string{"a": name + "a", "b": name + "b"}), "--visibility", visibility)[:64]
+		c.runOperatorCommand(t, "prewarm", siteID, "--site")
+		return siteID
+	}
+	privateID, publicID, unblockedID := prewarmSite("first", "private"), prewarmSite("second", "public"), prewarmSite("third", "private")
+	c.runOperatorCommand(t, "block", privateID)
+	c.runOperatorCommand(t, "block", publicID)
+	require.Equal(t, "Released 3 blobs\n", c.runOperatorCommand(t, "prewarm", privateID, "--site", "--duration=0s"))
+	require.Equal(t, "Released 6 blobs\n", c.runOperatorCommand(t, "prewarm", publicID, unblockedID, "--site", "--duration=0s"))
+	require.Equal(t, "Released 1 blob\n", c.runOperatorCommand(t, "prewarm", privateID, "--site", "--duration=0s"), "no file is still prewarmed")
 }
