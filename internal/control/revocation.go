@@ -50,6 +50,10 @@ func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.Writ
 		_, isMember := s.findMember(committee.NodeID(peer.ID))
 		_, isEdge := s.policy.Edges[peer.ID]
 		hasWriterKey := slices.ContainsFunc(keys, func(key committee.WriterKey) bool { return key.Gateway == peer.ID })
+		// A call that timed out is repeated, and its first attempt may have unregistered the node by then.
+		wasRevoked := s.committee != nil && slices.ContainsFunc(s.committee.Revocations, func(revocation committee.Revocation) bool {
+			return revocation.Name == committee.ProcessName{Role: peer.Role.String(), ID: peer.ID}
+		})
 		switch err := peer.Validate(); {
 		case err != nil:
 			return newInvalidError("%v", err)
@@ -61,7 +65,7 @@ func (s *snapshot) queueRevocations(peers []identity.Peer, keys []committee.Writ
 			}
 		case peer.Role == identity.RoleEdge && !isEdge && !isForced:
 			return newInvalidError("no edge is named %q; if a restore has lost its enrollment, add --force", peer.ID)
-		case peer.Role == identity.RoleNode && !isMember, peer.Role == identity.RoleGateway && !hasWriterKey:
+		case peer.Role == identity.RoleNode && !isMember && !wasRevoked, peer.Role == identity.RoleGateway && !hasWriterKey:
 			// Only a cluster that has skipped lost epochs can have issued a certificate to a name that it lacks.
 			if s.MinEpoch == 0 {
 				return newInvalidError("no %s is named %q", peer.Role, peer.ID)
