@@ -73,7 +73,7 @@ func (c *Controller) SetMaintenance(ctx context.Context, maintenance Maintenance
 type settingCommit struct {
 	sequence uint64
 	// deadline ends the wait of all calls that follow it. With a timeout of its own, each would commit in turn, and
-	// prevent the replication for which the next one waits.
+	// prevent the replication for which the next one waits. It is a multiple of maxSettingDelay, so that a batch of commits shares it.
 	deadline time.Time
 }
 
@@ -91,7 +91,9 @@ func (c *Controller) editSetting(ctx context.Context, duration time.Duration, ed
 		}
 	}
 	if err = c.editState(ctx, duration, edit); err == nil {
-		t.epochs.latestSetting.Store(&settingCommit{sequence: t.getSnapshot().sequence, deadline: time.Now().Add(maxSettingDelay)})
+		now := time.Now()
+		deadline := now.Add(maxSettingDelay - time.Duration(now.UnixNano())%maxSettingDelay)
+		t.epochs.latestSetting.Store(&settingCommit{sequence: t.getSnapshot().sequence, deadline: deadline})
 	}
 	return err
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/membership"
 )
 
@@ -26,7 +25,9 @@ func (s delayedCommitStore) CompareAndSwap(ctx context.Context, version int64, d
 }
 
 func TestEpochsResumeDuringAStreamOfMaintenanceCallsAfterALongOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, 8770)
+	if testing.Short() {
+		t.Skip("simulates two minutes of calls")
+	}
 	const epochDuration, outageDuration = 10 * time.Second, 2 * time.Minute
 	const callInterval, commitDelay, heartbeatDelay = 50 * time.Millisecond, 20 * time.Millisecond, 200 * time.Millisecond
 	runClusterTest(t, 4, 1, func(config *Config) { config.EpochDuration = epochDuration }, func(t *testing.T, c *testCluster) {

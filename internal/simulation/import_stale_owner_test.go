@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 	"github.com/vanterra/gimbal/internal/cluster/importer"
 	"github.com/vanterra/gimbal/internal/committee"
 	"github.com/vanterra/gimbal/internal/lab/history"
@@ -17,7 +16,6 @@ import (
 )
 
 func TestImportExtractsNoWholeCopyWhileOnlyAStaleOwnerAnswers(t *testing.T) {
-	knownbug.ExpectFailure(t, 8772)
 	runCopyScript(t, func(t *testing.T, s script) {
 		b, input := s.storeCopiedBlob()
 		current := s.getLatestCommittee()

@@ -14,7 +14,7 @@ import (
 	"github.com/vanterra/gimbal/internal/wire"
 )
 
-var errNoOwnerAnswered = errors.New("it is a whole copy, and no owner has answered whether its blob is deleted")
+var errTooFewOwnersAnswered = errors.New("it is a whole copy, and fewer than f + 1 shards have answered whether its blob is deleted")
 
 // wholeCopy is a file of a node's copy store. After a loss, it can have the only decodable content of its blob.
 type wholeCopy struct {
@@ -52,7 +52,7 @@ func (m *importer) finishWholeCopies(ctx context.Context) {
 	copies.SetLimit(fileConcurrency * pairConcurrency)
 	for _, source := range m.wholeCopies {
 		copies.Go(func() error {
-			if err := m.checkCopyIsRedundant(ctx, source); errors.Is(err, errNoOwnerAnswered) && ctx.Err() == nil {
+			if err := m.checkCopyIsRedundant(ctx, source); errors.Is(err, errTooFewOwnersAnswered) && ctx.Err() == nil {
 				m.reportResult(Result{Path: source.path, Outcome: Failed, Err: err})
 			} else if err != nil && ctx.Err() == nil {
 				m.extractWholeCopy(source, err)
@@ -80,8 +80,9 @@ func (m *importer) checkCopyIsRedundant(ctx context.Context, source wholeCopy) e
 			return nil
 		}
 	}
-	if failedCount == m.params.ShardCount {
-		return errNoOwnerAnswered
+	// Any f + 1 shards include one of the 2f + 1 that have acknowledged a deletion.
+	if m.params.ShardCount-failedCount < threshold {
+		return errTooFewOwnersAnswered
 	}
 	return fmt.Errorf("it is a whole copy, and the cluster has confirmed %d of the %d shards that decode its blob", presentCount, threshold)
 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"time"
+
+	"github.com/vanterra/gimbal/internal/base/wait"
 )
 
 const (
@@ -35,12 +37,9 @@ func (t *transaction) saveGarbage(bucketName string, reference Reference, releas
 // that they are due again after ClaimDuration, and failing deletions delay no others.
 func (c *Catalog) ClaimGarbage(ctx context.Context, cutoff time.Time, limit int) ([]Reference, error) {
 	const condition = " FROM garbage WHERE released_at <= $1 ORDER BY released_at LIMIT "
-	if cutoff.Before(dueNow) {
-		cutoff = dueNow
-	}
 	return claimRows[Reference](ctx, c, "SELECT released_at"+condition+"1",
 		"UPDATE garbage SET released_at = $3 WHERE (reference, blob_id) IN (SELECT reference, blob_id"+condition+"$2"+
-			c.getSkipLockedClause()+") RETURNING reference, blob_id, owner", cutoff, limit)
+			c.getSkipLockedClause()+") RETURNING reference, blob_id, owner", wait.GetLaterTime(cutoff, dueNow), limit)
 }
 
 // DeleteGarbage removes a reference that the cluster has deleted.
@@ -71,5 +70,5 @@ func (c *Catalog) PurgeGarbage(ctx context.Context, bucketName string) (int64, e
 // precedes the query can have a cutoff that is later by up to readTimeout.
 func (c *Catalog) CountGarbage(ctx context.Context, cutoff time.Time) (int64, error) {
 	return c.countRows(ctx, `SELECT (SELECT count(*) FROM garbage WHERE released_at <= $1) + (SELECT count(*) FROM retention_moves
-		JOIN garbage USING (reference, blob_id) WHERE released_at > $1)`, cutoff.Add(ClaimDuration+readTimeout))
+		JOIN garbage USING (reference, blob_id) WHERE released_at > $1)`, wait.GetLaterTime(cutoff, dueNow).Add(ClaimDuration+readTimeout))
 }

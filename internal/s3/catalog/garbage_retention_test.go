@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/gimbal/internal/base/knownbug"
 )
 
 func TestGarbageCountIncludesDueReferencesWithACutoffBefore1970(t *testing.T) {
-	knownbug.ExpectFailure(t, 8771)
 	runWithFixture(t, func(t *testing.T, f fixture) {
 		failed := f.beginUpload(t, "key")
 		require.NoError(t, f.DiscardWrite(t.Context(), f.bucket, "key", Reference{failed.Reference, failed.BlobID, f.bucket.Owner}))
