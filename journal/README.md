@@ -201,3 +201,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The replicas of S3 markers, and the listing without a quorum (model-tested)](reviews/s3-marker-replicas.md)
 - [The fixes for S3 during a loss, behind a pooler and with wrong clocks (model-tested)](reviews/s3-losses-poolers-and-clocks-fixes.md)
 - [A damaged stored state, imports and streams of changes (model-tested)](reviews/stored-state-imports-and-change-streams.md)
+- [The fixes of imports, streams of calls, the S3 gauge and migrations (model-tested)](reviews/fixes-of-imports-streams-and-migrations.md)
