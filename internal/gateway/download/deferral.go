@@ -35,7 +35,7 @@ const (
 	// A deferred fetch checks again after a random part of its age. The newest therefore tend to resume first, and the
 	// backlog stays on the reads that it has already delayed. Some fetch still checks about once per
 	// deferralCheckInterval, so the links do not run idle.
-	deferralCheckInterval = 2 * time.Millisecond
+	deferralCheckInterval = time.Millisecond
 )
 
 // queueTrend holds two moving averages of the median node's queue plus its response delay, in seconds.
