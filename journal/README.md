@@ -112,6 +112,7 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [A lab with finite gateways, slow clients and a real disk](benchmarks/lab-method.md)
 - [The first second of a launch](benchmarks/launch.md)
 - [The main job at its limits](benchmarks/main-job-at-its-limits.md)
+- [The fifth benchmarks](benchmarks/fifth-benchmarks.md)
 - [The launch's tail after the background pacer](benchmarks/pacer-target.md)
 - [1,000 nodes and 80,000 reads a second](benchmarks/scale.md)
 - [Benchmarks after the read path's redesign](benchmarks/second-benchmarks.md)

@@ -113,3 +113,77 @@ These ran at a raised priority on 10 cores, `peers` on 8, at load averages of 20
 
 Every handover ended. `aged-routed --scale 0.05` was stopped in its last rotation by a limit of five minutes, and gave no report.
 The manual's other `peers` rows used `--work steady,slow-rebuild --duration 20s` with `--set corpus.size_mb=500`, `cold-cpu,cached-cpu` for 15 s with 400, and `small-cpu` for 15 s with 200.
+
+## The manual's tables for this commit
+
+### A launch during a rotation
+
+`gimbal-lab bench SCENARIO --duration 20s --set settle=0s` on 32 cores, with 100 nodes at 50 Mbit/s, of which 5% are slow. `launch` ran for 24 s, and `busy-cores` with `--set duration=40s` instead.
+No read failed. The runs end before the handover does.
+
+| Scenario | Steady p99, ms | p99 in the launch, ms | Ratio | Target | Cold reads' ratio | Cores |
+|---|---|---|---|---|---|---|
+| `launch` | 23, 21, 20 | 32, 31, 28 | *1.39, 1.52, 1.37* | 1.2 | 1.37, 1.52, 1.32 | 9 to 10 |
+| `gateways`: 200 KB blobs, capped gateway links | 12, 11, 12 | 27, 23, 25 | 2.28, 2.15, 2.07 | 2.5 | 2.45, 2.19, 2.31 | 17 to 18 |
+| `gateways-routed`: with the routing client | 11, 10 | 13, 13 | 1.20, 1.20 | 1.3 | 1.21, 1.21 | 13 |
+| `gateways-edge --edge`, first half | 12, 11, 12 | 23, 22, 20 | *1.87, 1.99*, 1.64 | 1.8 | 1.99, 1.95, 1.63 in all | 17 to 19 |
+| Its second half, with a slow gateway | | 22, 14, 14 | 1.85, 1.23, 1.23 | 2.5 | | |
+| `busy-cores`: 150 nodes on 20 cores, last 20 s | 25, 23, 22 | 52, 45, 51 | *2.07, 1.97, 2.31* | 1.5 | 2.19, 2.09, 2.38 | 11 to 12 |
+
+### Other faults and loads
+
+`gimbal-lab bench SCENARIO --scale 0.25`, on 8 cores beside three other runs, for 30 to 91 s. † The host withheld 20 to 30% of the CPU time, which voided seven of eight runs and broke a third `gateways-routed`.
+Otherwise only `overload` failed reads.
+
+| Scenario | Measure | Result | Limit | Target |
+|---|---|---|---|---|
+| `rebuild` | Ratio in the worst 20 s | *2.09*, †, † | 3 | 1.5 |
+| `rebuild-node` | The same | *2.11*, †, † | 3 | 1.5 |
+| `outage` | Ratio during repair | 1.52, 1.69 | | 2.5 |
+| `slow` | Ratio, worst fault | *1.42, 1.53, 1.45* | 3 | 1.25 |
+| `churn` | Ratio, worst epoch | *1.73*, 1.35 | 3 | 1.35 |
+| | Idle capacity used, % (handover [waits for slow sources](#churn-waits-for-slow-sources)) | *21, 23* | | 80 |
+| `launch-churn` | Cold ratio | 0.92, 1.17 | 3 | 2 |
+| `launch-large` | p99, ms (ratio: **4.6 to 4.7**) | 543, †, 643 | | 900 |
+| With larger caches; prewarmed | Ratio | 2.05; *1.76* | 3 | 3; 1.5 |
+| `downloads` | Ratio | 1.36, 1.31 | 3 | 1.5 |
+| `viewers` | Ratio | 1.22, 1.09, 1.16 | | 1.25 |
+| `disk` | Ratio during handover | *1.82* | 3 | 1.5 |
+| `noisy-clients` | Ratio, worst phase | **3.43**, †, **8.66**† | 3 | 2 |
+| `overload` | Slowest refusal, ms | 527, 527, † | 1,000 | |
+| | Recovery, s | *12*, 2, † | | 5 |
+
+### 1,000 nodes
+
+`gimbal-lab bench fleet` and `fleet-routed` on 246 shared VMs of 4 cores. Gimbal serves 80,000 reads/s of 200 KB through a launch and a rotation, with 5% of the nodes slow and two machines cut off.
+Each run gave its load generators the VMs that had shown the least steal time so far, except the first routed one.
+
+| Measure | `fleet`, seeds 29901 to 29903 | Routed, 29901 and 29902 | Limit | Target; routed |
+|---|---|---|---|---|
+| Steady p99, ms | void, *59, 66* | 78, 62 | | 30 |
+| p99 in the launch, ms | void, 90, 71 | 1,133, 247 | | |
+| Ratio | void, *1.52*, 1.07 | **14.5, 3.99** | 3 | 1.25; 1.5 |
+| The same in the first 20 s | void, *2.47*, 1.21 | **10.1**, *2.24* | 3 | 1.5 |
+| Failed reads | **0.84%**, *one*, none | **0.35, 0.26%** | 0.01% | none |
+| Cores | 155, 155, 157 | *114, 115* | | 160; 110 |
+| Gateway memory beyond the cache, MiB | *794, 667, 328* | 488, 488 | | 256 |
+
+Nearly all failed reads were those of one to five VMs whose hosts withheld 21 to 57% of their CPU time ([bug 509](../../README.md#known-issues)). These figures are for `full`. In `lean`, on VMs with twice the steal time, 0.2 to 2.9% failed.
+The [journal](fleet-breakdown.md#the-fifth-table) shows where the time goes.
+
+### Against peers
+
+`gimbal-lab peers` on 8 prioritized cores of a busy machine, in memory and with BBR. The latency rows have 16 nodes, 100 Mbit/s links and 72 reads/s for 20 s.
+The others have uncapped links, and count all processes. Only Gimbal encrypts its internal traffic.
+
+| Measure | Gimbal | Peer | Gimbal's share, % | Target |
+|---|---|---|---|---|
+| Cold p99, ms | 43, 34, 37 | MinIO: 133, 103, 93 | *32, 33, 39* | 30 |
+| The same with one node slow and one rebuilding | 50, 38, 44; none fails | MinIO: 41 to 47% fail | *37, 37, 47* of its steady p99 | 33 |
+| Cold reads, CPU s/GB | 2.9, 2.7, 2.7 | Erasure-coded SeaweedFS: 7.7, 8.4, 8.4 | 37, 32, 32 | 40 |
+| Cold 200 KB reads on 100 nodes, CPU ms | 0.88, 0.87, 0.90 | Replicated SeaweedFS: 1.06, 1.20, 1.13 | *83, 72, 80* | 50 |
+| Cached reads, CPU s/GB | 0.15, 0.18, 0.18 | nginx: 0.49, 0.48, 0.45 | 31, 37, 40 | 100 |
+| 200 KB uploads/s over HTTP | 670, 489, 418 | MinIO: 725, 548, 544 | *92, 89, 77* | 200 |
+| 100 MB uploads, CPU s/GB | 16, 15, 18 | MinIO: 9.2, 8.5, 10 | *179, 175, 182* | 10 s/GB |
+
+Cached reads depend on BBR, whose [pacing timers](../design/read-cpu.md#pacing-timers) Gimbal avoids on short paths.

@@ -36,4 +36,4 @@ which takes 130 s to store, and each of their three runs starts about 20 s late.
 `half-cores` needs its control run for `recovery_seconds`.
 
 A comparison of `busy-cores` at 72f25335 and 5fcbe7e0 lost all six runs to a timeout of 180 s, with `duration=40s`, `corpus.size_mb=2000` and no read-back. So 3 minutes are too few for it.
-The effect of the admission fixes (bugs 7724 and 8240 to 8247) on the main job is not measured at full size.
+The effect of the admission fixes (bugs 7724 and 8240 to 8247) on the main job is in [the fifth benchmarks](fifth-benchmarks.md).
