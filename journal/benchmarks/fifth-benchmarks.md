@@ -38,14 +38,14 @@ At a quarter of the size, with both builds at once on separate cores, the p99 wa
 
 ## The manual's figures: 8ba071f7
 
-The full-size runs had 1.7 to 4.0% of steal time. Those on a disk put all nodes on one virtual disk, which had just stored 18 GB. The failure of `busy-cores` there was not traced: its slowest 1% waited 148 ms for nodes.
+The full-size runs had 1.7 to 4.0% of steal time. Those on a disk put all nodes on one virtual disk, which had just stored 18 GB. The failure of `busy-cores` there was not traced: its slowest 1% waited 148 ms for nodes. A second seed was stopped after its start, for the comparison above.
 
 The runs at `--scale 0.25` had under 2.4% of steal time. From seed 41003 of `churn` to that of `noisy-clients`, `.ci/run` shared their cores, at a load of up to 470.
 
 | Scenario and flags | Control p99; test p99, ms, by seed | Seed 41003, if it shared the cores |
 |---|---|---|
 | `gateways --duration 20s --set settle=0s` | 14, 15, 16; 55, 96, 100 | |
-| `gateways-routed`, the same | 12, 13; 37, 46 | Not run |
+| `gateways-routed`, the same | 12, 13; 37, 46 | Stopped after its start, to free the cores |
 | `live`, the same | 133, 120; 195, 296 | 120; 472 |
 | `uploads`, the same | 49, 53, 50; 133, 127, 98. It stored 54, 61 and 61% of the bytes. | |
 | `launch-large --duration 55s --set settle=0s` | 109, 126; 537, 841 | 11.7% failed |
@@ -55,6 +55,8 @@ The runs at `--scale 0.25` had under 2.4% of steal time. From seed 41003 of `chu
 | `churn --duration 40s` | 79, 71; 98, 91 | 8.3% failed |
 | `noisy-clients --duration 91s` | 49, 54; 89, 95 | 9.2% failed, and the control run failed reads too |
 | `overload` | 69, 71 in the control | 83 |
+
+Further missed targets: `outage` moved 1.51 to 1.62 bytes per restored byte (1.5), `rebuild` used 53 to 69% of the idle resource (70), and the control runs of `slow` and `churn` had a cold p99 of 71 to 79 ms (38).
 
 `gateways` keeps its 8 gateways at that scale. It has no earlier figure there, so its failure was not compared with the 2.57 of [the full size](main-job-at-its-limits.md).
 
