@@ -203,3 +203,4 @@ code of their time. [bugs/](bugs) has one file per bug, by the numbers of the [k
 - [The fixes for S3 during a loss, behind a pooler and with wrong clocks (model-tested)](reviews/s3-losses-poolers-and-clocks-fixes.md)
 - [A damaged stored state, imports and streams of changes (model-tested)](reviews/stored-state-imports-and-change-streams.md)
 - [The fixes of imports, streams of calls, the S3 gauge and migrations (model-tested)](reviews/fixes-of-imports-streams-and-migrations.md)
+- [The final check of the fixes (model-tested)](reviews/final-check-of-the-fixes.md)

@@ -12,3 +12,5 @@
 | 2 ms, and at most 60, 40 or 25 ms in all | 75 to 79 each | 375, 373, 368; 390, 386, 379; 402, 396, 386 |
 | **1 ms** | 110 | 364; 375; 386 |
 | 0.5 ms, which is furthest from the measured design | 110 | 357; 367; 373 |
+
+`launch --duration 20s --skip-control` at full size, alternating, with seeds 43001 to 43003, had a p99 of 47, 27 and 28 ms before, and 40, 28 and 27 after. One script ran beside the first three runs. `busy-cores` was not compared.
